@@ -1,0 +1,11 @@
+package org.ldfi.model;
+
+/**
+ * The origin of a failure. Fault sets with equal causes are one finding, whose id is a digest of these fields.
+ *
+ * @param kind {@link Outcome#VIOLATION} or {@link Outcome#MISSING_EVIDENCE}
+ * @param service the service in which the failing result originated, or empty for the client
+ * @param subject the step or counter
+ * @param mechanism how it failed, such as {@code timeout -> error}
+ */
+public record Cause(Outcome kind, String service, String subject, String mechanism) {}

@@ -1,0 +1,39 @@
+package org.ldfi.model;
+
+/** One injection point, ordered by its id. */
+public record Fault(FaultKind kind, String subject) implements Comparable<Fault> {
+    public static Fault parse(String id) {
+        int separator = id.indexOf(':');
+        if (separator < 0 || separator == id.length() - 1) {
+            throw new InputException("malformed fault id '" + id + "'; expected KIND:SUBJECT, such as crash:billing.0");
+        }
+        return new Fault(FaultKind.parse(id.substring(0, separator)), id.substring(separator + 1));
+    }
+
+    public String getId() {
+        return kind.getLabel() + ":" + subject;
+    }
+
+    @Override
+    public int compareTo(Fault other) {
+        return kind == other.kind
+                ? CodePointOrder.compare(subject, other.subject)
+                : (kind.getLabel() + ":").compareTo(other.kind.getLabel() + ":");
+    }
+
+    @Override
+    public int hashCode() {
+        // Enum identity hashes differ between processes, and iteration order must not.
+        return 31 * subject.hashCode() + kind.ordinal();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Fault fault && kind == fault.kind && subject.equals(fault.subject);
+    }
+
+    @Override
+    public String toString() {
+        return getId();
+    }
+}

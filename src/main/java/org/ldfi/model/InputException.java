@@ -1,0 +1,14 @@
+package org.ldfi.model;
+
+/** Invalid user input. The message names the source, line and cause; the exit code is 2. */
+public final class InputException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public InputException(String message) {
+        super(message);
+    }
+
+    public InputException(String message, Throwable cause) {
+        super(message, cause);
+    }
+}

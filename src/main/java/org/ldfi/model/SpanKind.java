@@ -1,0 +1,32 @@
+package org.ldfi.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A span's kind, with the fields that belong to that kind. */
+public sealed interface SpanKind {
+    /** Runs its children in stages, by a rule that depends only on their results unless {@code opaque}. */
+    record Internal(@Nullable String input, boolean opaque) implements SpanKind {
+        public static final Internal PLAIN = new Internal(null, false);
+    }
+
+    /** One attempt. Its only child is the handler; {@code latencyMs} is the one-way network latency. */
+    record Rpc(String instance, long timeoutMs, long latencyMs, @Nullable String input) implements SpanKind {}
+
+    /** Ends with its only child, or with {@code timeout} after {@code timeoutMs}. */
+    record Deadline(long timeoutMs) implements SpanKind {}
+
+    /** Adds 1 to a shared counter. */
+    record CounterAdd(String key) implements SpanKind {}
+
+    /** Compares a counter with {@code atLeast}: additions strictly before its start, or all if {@code isFinal}. */
+    record CounterTest(String key, int atLeast, boolean isFinal) implements SpanKind {}
+
+    /** Tests whether the request's attribute {@code key} is one of {@code values}. */
+    record AttributeTest(String key, List<String> values) implements SpanKind {
+        public boolean matches(Request request) {
+            String value = request.attributes().get(key);
+            return value != null && values.contains(value);
+        }
+    }
+}

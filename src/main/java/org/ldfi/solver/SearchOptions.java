@@ -1,0 +1,43 @@
+package org.ldfi.solver;
+
+import java.util.List;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.Request;
+
+/**
+ * The inputs of a search. They are part of the logged campaign definition.
+ *
+ * @param maxCrashes the most crash faults in one set; {@code maxFaults} for no separate limit
+ * @param confirmCount fault sets to run for each finding; {@link Integer#MAX_VALUE} for all
+ * @param auditCount derived sets to run and compare with their derivation before a verdict
+ * @param classBy attributes that the user declares to be the only ones that matter; empty for no such declaration
+ * @param warmStart experiments of an earlier campaign, which are run again as first guesses
+ * @param workerCount the number of workers at submission, which sizes packs and solver jobs
+ */
+public record SearchOptions(
+        int maxFaults,
+        int maxCrashes,
+        List<Long> seeds,
+        List<Request> requests,
+        FaultFilter filter,
+        Mode mode,
+        Packing packing,
+        int confirmCount,
+        int auditCount,
+        List<String> classBy,
+        List<Experiment> warmStart,
+        int workerCount) {
+    /** The reasoning that the search may use. */
+    public enum Mode {
+        GUARDED,
+        WHOLE_RUN
+    }
+
+    /** Whether one run may test many hypotheses. */
+    public enum Packing {
+        AUTO,
+        ON,
+        OFF
+    }
+}

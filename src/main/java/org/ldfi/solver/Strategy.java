@@ -1,0 +1,38 @@
+package org.ldfi.solver;
+
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.List;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Judgement;
+
+/**
+ * The coordinator's half of a way to choose experiments. It is a deterministic function of the calls that it gets,
+ * and does little work in each, because every coordinator runs it while applying the log.
+ */
+interface Strategy {
+    /** Requests the first experiments. */
+    void start();
+
+    /**
+     * Receives the first result of each distinct experiment, whatever it ran for.
+     *
+     * @param round the length of the chain of dependent experiments that ends with this one
+     */
+    void acceptResult(Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs);
+
+    /** Receives the first answer of each job. */
+    void acceptAnswer(long jobId, ByteString answer);
+
+    /** Returns the largest size up to which every minimal failing set has been reported, or -1. */
+    int getCompleteSize();
+
+    /** Returns the classes of equivalent requests, as indexes into {@link SearchOptions#requests}. */
+    List<BitSet> getRequestClasses();
+
+    /** Returns the number of candidates that are known and not yet settled. */
+    long getPendingCandidateCount();
+
+    /** Returns the target's promises on which the conclusions rest, such as {@code structured}. */
+    List<String> getPromises();
+}

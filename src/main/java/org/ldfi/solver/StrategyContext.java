@@ -1,0 +1,45 @@
+package org.ldfi.solver;
+
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+
+/** What a {@link Strategy} may ask of the search. No method calls back into the strategy. */
+interface StrategyContext {
+    /** Opens a task at the current lineage version, unless {@code experiment} is already open or has a result. */
+    void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round);
+
+    /** Returns the counted result of {@code experiment}, or null if it has none yet. */
+    @Nullable
+    Judgement getJudgement(Experiment experiment);
+
+    /** Opens a solver job at the current lineage version and returns its id. */
+    long requestJob(ByteString job, int priority);
+
+    /** Closes a job whose answer is no longer needed. */
+    void cancelJob(long jobId);
+
+    /** Appends a delta that every worker merges, in order. The lineage version is the number of deltas. */
+    void publishDelta(ByteString delta);
+
+    /**
+     * Reports a set that is known to be minimal and that failed or is predicted to fail, once for each request.
+     *
+     * @param requests the indexes of the requests for which it is a minimal failing set
+     * @param round the round of the last experiment that this conclusion needed
+     */
+    void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round);
+
+    /** Withdraws every reported set, because the target contradicted a promise. The user sees {@code reason}. */
+    void withdrawConclusions(String reason);
+
+    /**
+     * Replaces this strategy with the whole-run search, which reuses the counted results that it can. The strategy
+     * gets no further calls. The user sees {@code reason}.
+     */
+    void fallBackToWholeRun(String reason);
+}

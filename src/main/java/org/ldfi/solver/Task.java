@@ -1,0 +1,22 @@
+package org.ldfi.solver;
+
+import com.google.protobuf.ByteString;
+import org.ldfi.model.Experiment;
+
+/** A unit of work for one worker. Ids are a deterministic function of the results applied so far. */
+public sealed interface Task {
+    long id();
+
+    /** Lower values are dispatched first; ties go by id. */
+    int priority();
+
+    /** The number of lineage deltas that the worker must have merged. It may have merged more. */
+    int lineageVersion();
+
+    /** An experiment. With {@code freshTarget} it runs in a target instance that has run nothing else. */
+    record Run(long id, int priority, int lineageVersion, Experiment experiment, Purpose purpose, boolean freshTarget)
+            implements Task {}
+
+    /** A solver job, whose encoding only {@link SearchWorker} reads. */
+    record Solve(long id, int priority, int lineageVersion, ByteString job) implements Task {}
+}

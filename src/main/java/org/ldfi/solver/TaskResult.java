@@ -1,0 +1,20 @@
+package org.ldfi.solver;
+
+import com.google.protobuf.ByteString;
+import org.ldfi.model.Judgement;
+
+/** What a worker reports for a task, and what the log stores. */
+public sealed interface TaskResult {
+    long taskId();
+
+    /**
+     * The result of a {@link Task.Run}.
+     *
+     * @param observation the trace, reduced to what the worker's lineage did not yet hold
+     * @param elapsedMs how long the experiment held its worker
+     */
+    record Ran(long taskId, Judgement judgement, ByteString observation, long elapsedMs) implements TaskResult {}
+
+    /** The result of a {@link Task.Solve}. */
+    record Solved(long taskId, ByteString answer) implements TaskResult {}
+}
