@@ -1,0 +1,138 @@
+package org.ldfi.target;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HexFormat;
+import org.ldfi.model.InputException;
+import org.ldfi.target.external.ExternalTarget;
+import org.ldfi.target.external.ShellCommand;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Everything that is needed to open a target again, in another process or on another day. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = TargetSpec.MeshText.class, name = "mesh"),
+    @JsonSubTypes.Type(value = TargetSpec.Command.class, name = "command"),
+})
+public sealed interface TargetSpec {
+    /**
+     * Validates this specification and returns its factory. No process starts yet.
+     *
+     * @throws InputException if a file is malformed or a command does not exist
+     */
+    TargetFactory createFactory();
+
+    /** Returns the SHA-256 digest, in hexadecimal, of the mesh text, command or services file. */
+    String computeDigest();
+
+    /** Returns the file name or command, for messages and reports. */
+    String describeSource();
+
+    /** Returns whether opening this target runs commands. A cluster accepts such a target only from its operator. */
+    default boolean runsCommands() {
+        return true;
+    }
+
+    /** Encodes this specification for the campaign definition, whose format version covers it. */
+    default String toJson() {
+        return JsonMapper.shared().writerFor(TargetSpec.class).writeValueAsString(this);
+    }
+
+    static TargetSpec fromJson(String json) {
+        try {
+            return JsonMapper.shared().readValue(json, TargetSpec.class);
+        } catch (JacksonException e) {
+            throw new InputException("malformed target specification: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static String readText(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (NoSuchFileException e) {
+            throw new InputException(file + ": no such file", e);
+        } catch (CharacterCodingException e) {
+            throw new InputException(file + ": the file is not UTF-8 text", e);
+        } catch (IOException e) {
+            throw new InputException(file + ": cannot read the file: " + e.getMessage(), e);
+        }
+    }
+
+    private static String computeSha256(String text) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java runtime provides SHA-256", e);
+        }
+    }
+
+    /** The text of a mesh file, which runs on the emulator. {@code sourceName} appears in messages. */
+    record MeshText(String sourceName, String text) implements TargetSpec {
+        public static MeshText read(Path file) {
+            return new MeshText(file.toString(), readText(file));
+        }
+
+        @Override
+        public TargetFactory createFactory() {
+            throw new UnsupportedOperationException("the emulator is not connected yet");
+        }
+
+        @Override
+        public String computeDigest() {
+            return computeSha256(text);
+        }
+
+        @Override
+        public String describeSource() {
+            return sourceName;
+        }
+
+        @Override
+        public boolean runsCommands() {
+            return false;
+        }
+    }
+
+    /**
+     * A shell command that speaks the target protocol.
+     *
+     * @param workingDirectory an absolute path, so that replay works from any directory
+     * @param timeoutMs the time limit for one experiment
+     */
+    record Command(String command, String workingDirectory, long timeoutMs) implements TargetSpec {
+        public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
+
+        /** Returns a command that runs in the current working directory. */
+        public static Command of(String command, Duration timeout) {
+            return new Command(command, Path.of("").toAbsolutePath().toString(), timeout.toMillis());
+        }
+
+        @Override
+        public TargetFactory createFactory() {
+            ShellCommand shellCommand = new ShellCommand(command, Path.of(workingDirectory));
+            shellCommand.checkExists();
+            return () -> new ExternalTarget(shellCommand, Duration.ofMillis(timeoutMs));
+        }
+
+        @Override
+        public String computeDigest() {
+            return computeSha256(command);
+        }
+
+        @Override
+        public String describeSource() {
+            return command;
+        }
+    }
+}

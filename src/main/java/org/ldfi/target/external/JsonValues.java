@@ -1,0 +1,67 @@
+package org.ldfi.target.external;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Reads the parser's current value as one exact type. Nothing is coerced: {@code "1"} and 1.5 are not integers. */
+final class JsonValues {
+    private JsonValues() {}
+
+    static long readLong(JsonParser json, String field) throws MalformedAnswerException {
+        expectToken(json, JsonToken.VALUE_NUMBER_INT, field, "an integer");
+        return json.getLongValue();
+    }
+
+    static int readInt(JsonParser json, String field) throws MalformedAnswerException {
+        expectToken(json, JsonToken.VALUE_NUMBER_INT, field, "an integer");
+        return json.getIntValue();
+    }
+
+    static String readString(JsonParser json, String field) throws MalformedAnswerException {
+        expectToken(json, JsonToken.VALUE_STRING, field, "a string");
+        return json.getString();
+    }
+
+    static boolean readBoolean(JsonParser json, String field) throws MalformedAnswerException {
+        if (!json.currentToken().isBoolean()) {
+            throw new MalformedAnswerException("'" + field + "' must be true or false");
+        }
+        return json.getBooleanValue();
+    }
+
+    static List<String> readStrings(JsonParser json, String field) throws MalformedAnswerException {
+        expectToken(json, JsonToken.START_ARRAY, field, "an array");
+        List<String> values = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            expectToken(json, JsonToken.VALUE_STRING, field, "an array of strings");
+            values.add(json.getString());
+        }
+        return List.copyOf(values);
+    }
+
+    /** Moves to the value of the next field that is not null, and returns its name, or null at the object's end. */
+    static @Nullable String nextField(JsonParser json) {
+        String field = json.nextName();
+        while (field != null && json.nextToken() == JsonToken.VALUE_NULL) {
+            field = json.nextName();
+        }
+        return field;
+    }
+
+    static void expectToken(JsonParser json, JsonToken expected, String field, String description)
+            throws MalformedAnswerException {
+        if (json.currentToken() != expected) {
+            throw new MalformedAnswerException("'" + field + "' must be " + description);
+        }
+    }
+
+    static <T> T requireField(@Nullable T value, String field) throws MalformedAnswerException {
+        if (value == null) {
+            throw new MalformedAnswerException("'" + field + "' is missing");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,87 @@
+package org.ldfi.target.external;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A process and everything that it starts. The tree ends on {@link #close}, and also when this JVM is killed.
+ *
+ * <p>The process leads a new session, so one signal to its process group reaches children that have been orphaned. A
+ * watchdog shell sends that signal when its standard input, a pipe from this JVM, reaches end of file. Without
+ * {@code setsid} (macOS), the watchdog signals the process alone and {@link #close} signals its descendants.
+ */
+public final class ProcessTree implements AutoCloseable {
+    private static final String SESSION_SCRIPT = "command -v setsid >/dev/null && exec setsid \"$@\"; exec \"$@\"";
+    private static final String WATCHDOG_SCRIPT = """
+            trap '' INT TERM HUP
+            while read -r signal; do kill -s "$signal" -- "-$0" || kill -s "$signal" "$0"; done
+            kill -s KILL -- "-$0" || command -v setsid || kill -s KILL "$0"
+            """;
+    private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Process process;
+    private final Process watchdog;
+
+    private ProcessTree(Process process, Process watchdog) {
+        this.process = process;
+        this.watchdog = watchdog;
+    }
+
+    public static ProcessTree start(ProcessBuilder builder) throws IOException {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", SESSION_SCRIPT, "sh"));
+        command.addAll(builder.command());
+        Process process = builder.command(command).start();
+        try {
+            Process watchdog = new ProcessBuilder("sh", "-c", WATCHDOG_SCRIPT, Long.toString(process.pid()))
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            return new ProcessTree(process, watchdog);
+        } catch (IOException e) {
+            process.destroyForcibly();
+            throw e;
+        }
+    }
+
+    public Process getProcess() {
+        return process;
+    }
+
+    /** Sends SIGTERM, then SIGKILL once the process has exited or two seconds have passed. */
+    @Override
+    public synchronized void close() {
+        List<ProcessHandle> descendants = process.descendants().toList();
+        boolean wasInterrupted = Thread.interrupted();
+        try (var signals = watchdog.getOutputStream()) {
+            if (process.isAlive()) {
+                signals.write("TERM\n".getBytes(StandardCharsets.US_ASCII));
+                signals.flush();
+                wasInterrupted |= awaitExit(process);
+            }
+        } catch (IOException e) {
+            // The watchdog has exited, so only the signals below remain.
+            process.toHandle().destroyForcibly();
+        }
+        wasInterrupted |= awaitExit(watchdog);
+        descendants.forEach(ProcessHandle::destroyForcibly);
+        process.toHandle().destroyForcibly();
+        wasInterrupted |= awaitExit(process);
+        if (wasInterrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns whether the wait was interrupted. */
+    private static boolean awaitExit(Process process) {
+        try {
+            process.waitFor(TERMINATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            return false;
+        } catch (InterruptedException e) {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package org.ldfi.target.external;
+
+import static org.ldfi.target.external.JsonValues.nextField;
+import static org.ldfi.target.external.JsonValues.readBoolean;
+import static org.ldfi.target.external.JsonValues.readInt;
+import static org.ldfi.target.external.JsonValues.readLong;
+import static org.ldfi.target.external.JsonValues.readString;
+import static org.ldfi.target.external.JsonValues.readStrings;
+import static org.ldfi.target.external.JsonValues.requireField;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+import tools.jackson.core.JsonParser;
+
+/** Collects the fields of one span, which may come in any order. */
+final class SpanReader {
+    private @Nullable Long id;
+    private long parent = Span.NO_PARENT;
+    private @Nullable String kind;
+    private @Nullable String name;
+    private @Nullable Long startMs;
+    private @Nullable Long endMs;
+    private @Nullable String result;
+    private int childCount;
+    private int stage;
+    private @Nullable String group;
+    private boolean opaque;
+    private @Nullable String input;
+    private @Nullable String instance;
+    private @Nullable Long timeoutMs;
+    private @Nullable Long latencyMs;
+    private @Nullable String key;
+    private @Nullable Integer atLeast;
+    private boolean isFinal;
+    private @Nullable List<String> values;
+
+    private SpanReader() {}
+
+    /** Reads the object whose opening brace is the parser's current token. */
+    static Span readSpan(JsonParser json) throws MalformedAnswerException {
+        SpanReader reader = new SpanReader();
+        for (String field = nextField(json); field != null; field = nextField(json)) {
+            reader.readField(json, field);
+        }
+        return reader.buildSpan();
+    }
+
+    private void readField(JsonParser json, String field) throws MalformedAnswerException {
+        switch (field) {
+            case "id" -> id = readLong(json, field);
+            case "parent" -> parent = readLong(json, field);
+            case "kind" -> kind = readString(json, field);
+            case "name" -> name = readString(json, field);
+            case "start_ms" -> startMs = readLong(json, field);
+            case "end_ms" -> endMs = readLong(json, field);
+            case "result" -> result = readString(json, field);
+            case "child_count" -> childCount = readInt(json, field);
+            case "stage" -> stage = readInt(json, field);
+            case "group" -> group = readString(json, field);
+            case "opaque" -> opaque = readBoolean(json, field);
+            case "input" -> input = readString(json, field);
+            case "instance" -> instance = readString(json, field);
+            case "timeout_ms" -> timeoutMs = readLong(json, field);
+            case "latency_ms" -> latencyMs = readLong(json, field);
+            case "key" -> key = readString(json, field);
+            case "at_least" -> atLeast = readInt(json, field);
+            case "final" -> isFinal = readBoolean(json, field);
+            case "values" -> values = readStrings(json, field);
+            default -> json.skipChildren();
+        }
+    }
+
+    private Span buildSpan() throws MalformedAnswerException {
+        return new Span(
+                requireField(id, "id"),
+                parent,
+                requireField(name, "name"),
+                requireField(startMs, "start_ms"),
+                requireField(endMs, "end_ms"),
+                requireField(result, "result"),
+                childCount,
+                stage,
+                group,
+                buildKind());
+    }
+
+    private SpanKind buildKind() throws MalformedAnswerException {
+        return switch (requireField(kind, "kind")) {
+            case "internal" -> input == null && !opaque ? SpanKind.Internal.PLAIN : new SpanKind.Internal(input, opaque);
+            case "rpc" ->
+                new SpanKind.Rpc(
+                        requireField(instance, "instance"),
+                        requireField(timeoutMs, "timeout_ms"),
+                        requireField(latencyMs, "latency_ms"),
+                        input);
+            case "deadline" -> new SpanKind.Deadline(requireField(timeoutMs, "timeout_ms"));
+            case "counter_add" -> new SpanKind.CounterAdd(requireField(key, "key"));
+            case "counter_test" ->
+                new SpanKind.CounterTest(requireField(key, "key"), requireField(atLeast, "at_least"), isFinal);
+            case "attribute_test" ->
+                new SpanKind.AttributeTest(requireField(key, "key"), requireField(values, "values"));
+            default -> throw new MalformedAnswerException("unknown span kind '" + kind + "'");
+        };
+    }
+}
