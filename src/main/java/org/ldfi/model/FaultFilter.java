@@ -30,8 +30,9 @@ public record FaultFilter(List<FaultKind> kinds, List<String> include, List<Stri
 
     private static Predicate<Fault> compileGlobs(List<String> globs) {
         String expression = globs.stream()
-                .map(glob ->
-                        Arrays.stream(glob.split("\\*+", -1)).map(Pattern::quote).collect(Collectors.joining(".*")))
+                .map(glob -> Arrays.stream(glob.split("\\*+", -1))
+                        .map(Pattern::quote)
+                        .collect(Collectors.joining(".*")))
                 .collect(Collectors.joining("|"));
         Pattern pattern = Pattern.compile(expression, Pattern.DOTALL);
         return fault -> pattern.matcher(fault.getId()).matches();

@@ -11,4 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param targetVersion the version that the target reported, if any
  */
 public record Judgement(
-        Outcome outcome, String reason, long evidenceDigest, @Nullable Cause cause, @Nullable String targetVersion) {}
+        Outcome outcome,
+        String reason,
+        long evidenceDigest,
+        @Nullable Cause cause,
+        @Nullable String targetVersion) {}

@@ -11,7 +11,11 @@ public sealed interface SpanKind {
     }
 
     /** One attempt. Its only child is the handler; {@code latencyMs} is the one-way network latency. */
-    record Rpc(String instance, long timeoutMs, long latencyMs, @Nullable String input) implements SpanKind {}
+    record Rpc(
+            String instance,
+            long timeoutMs,
+            long latencyMs,
+            @Nullable String input) implements SpanKind {}
 
     /** Ends with its only child, or with {@code timeout} after {@code timeoutMs}. */
     record Deadline(long timeoutMs) implements SpanKind {}

@@ -1,0 +1,31 @@
+package org.ldfi.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The root command. A subcommand is a {@code Callable<Integer>} that returns an {@link ExitCode}, throws {@link
+ * org.ldfi.model.InputException} for bad input, and prints through its command line's {@code getOut()} (results) and
+ * {@code getErr()} (progress).
+ */
+@Command(
+        name = "ldfi",
+        description = "Finds fault-tolerance bugs by lineage-driven fault injection.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        versionProvider = LdfiCommand.VersionProvider.class,
+        usageHelpAutoWidth = true,
+        sortOptions = false,
+        subcommands = {
+            HelpCommand.class,
+        })
+final class LdfiCommand {
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"ldfi " + LdfiCommand.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

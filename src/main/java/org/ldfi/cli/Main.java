@@ -1,0 +1,65 @@
+package org.ldfi.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import org.ldfi.model.InputException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point, which maps every failure to a message and an exit code. */
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+        PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+        System.exit(execute(out, err, arguments));
+    }
+
+    /** Runs one command in this process and returns its exit code. */
+    public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+        try {
+            return new CommandLine(new LdfiCommand())
+                    .setOut(out)
+                    .setErr(err)
+                    .setExpandAtFiles(false)
+                    .setCaseInsensitiveEnumValuesAllowed(true)
+                    .setParameterExceptionHandler((exception, unused) -> reportUsageError(exception, err))
+                    .setExecutionExceptionHandler((exception, command, parsed) -> reportFailure(exception, err))
+                    .execute(arguments);
+        } catch (RuntimeException | Error failure) {
+            // The JVM's exit code for an uncaught error is 1, which would read as a finding.
+            return reportFailure(failure, err);
+        } finally {
+            out.flush();
+            err.flush();
+        }
+    }
+
+    private static int reportUsageError(ParameterException exception, PrintWriter err) {
+        CommandLine command = exception.getCommandLine();
+        if (command.getParent() == null
+                && command.getParseResult().originalArgs().isEmpty()) {
+            command.usage(err);
+            return ExitCode.BAD_INPUT;
+        }
+        err.println("ldfi: " + exception.getMessage());
+        UnmatchedArgumentException.printSuggestions(exception, err);
+        err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return ExitCode.BAD_INPUT;
+    }
+
+    private static int reportFailure(Throwable failure, PrintWriter err) {
+        if (failure instanceof InputException) {
+            err.println("ldfi: " + failure.getMessage());
+            return ExitCode.BAD_INPUT;
+        }
+        err.print("ldfi: internal error: ");
+        failure.printStackTrace(err);
+        return ExitCode.INTERNAL_ERROR;
+    }
+}
