@@ -1,6 +1,6 @@
 package org.ldfi.campaign;
 
-import org.ldfi.campaign.proto.TargetSpec;
+import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 
@@ -10,14 +10,17 @@ public interface TargetProvider {
     /**
      * Prepares a campaign's target once for each worker, for example by parsing the mesh and checking its digest.
      *
-     * @throws TargetException if this worker cannot run {@code spec}; this never counts against an experiment
+     * @throws TargetException if this worker cannot run {@code target}; this never counts against an experiment
      */
-    Factory loadTarget(TargetSpec spec) throws TargetException;
+    Factory loadTarget(PinnedTarget target) throws TargetException;
 
     /** Creates instances of one target. It is thread-safe. */
     @FunctionalInterface
-    interface Factory {
+    interface Factory extends AutoCloseable {
         /** Returns an instance that has run nothing. The caller closes it. */
         Target openTarget() throws TargetException;
+
+        @Override
+        default void close() {}
     }
 }
