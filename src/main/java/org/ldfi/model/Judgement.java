@@ -15,4 +15,9 @@ public record Judgement(
         String reason,
         long evidenceDigest,
         @Nullable Cause cause,
-        @Nullable String targetVersion) {}
+        @Nullable String targetVersion) {
+    /** Returns whether {@code other} has the same outcome, reason and evidence digest, as a repeated run must. */
+    public boolean agreesWith(Judgement other) {
+        return outcome == other.outcome && evidenceDigest == other.evidenceDigest && reason.equals(other.reason);
+    }
+}

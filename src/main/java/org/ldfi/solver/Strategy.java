@@ -10,7 +10,7 @@ import org.ldfi.model.Judgement;
  * The coordinator's half of a way to choose experiments. It is a deterministic function of the calls that it gets,
  * and does little work in each, because every coordinator runs it while applying the log.
  */
-interface Strategy {
+public interface Strategy {
     /** Requests the first experiments. */
     void start();
 

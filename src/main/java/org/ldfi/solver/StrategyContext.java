@@ -9,7 +9,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 
 /** What a {@link Strategy} may ask of the search. No method calls back into the strategy. */
-interface StrategyContext {
+public interface StrategyContext {
     /** Opens a task at the current lineage version, unless {@code experiment} is already open or has a result. */
     void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round);
 

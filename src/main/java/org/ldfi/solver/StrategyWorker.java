@@ -9,7 +9,7 @@ import org.ldfi.model.TraceNode;
  * The worker's half of a {@link Strategy}. It is thread-safe, so that the workers of one process share one lineage;
  * {@link #mergeDelta} may wait for running jobs.
  */
-interface StrategyWorker {
+public interface StrategyWorker {
     void mergeDelta(ByteString delta);
 
     /** Reduces complete, consistent evidence. Incomplete evidence has an empty observation and is not passed here. */

@@ -1,10 +1,13 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import org.ldfi.model.Experiment;
 
 /** A unit of work for one worker. Ids are a deterministic function of the results applied so far. */
 public sealed interface Task {
+    Comparator<Task> DISPATCH_ORDER = Comparator.comparingInt(Task::priority).thenComparingLong(Task::id);
+
     long id();
 
     /** Lower values are dispatched first; ties go by id. */

@@ -1,0 +1,112 @@
+package org.ldfi.solver;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Request;
+
+/** Every requested experiment with its first result, as one row of primitive columns. */
+final class ExperimentTable {
+    private static final int NO_RESULT = -1;
+    private static final Purpose[] PURPOSES = Purpose.values();
+
+    private final FaultSetTable faultSets;
+    private final Interner<Long> seeds = new Interner<>();
+    private final Interner<Request> requests = new Interner<>();
+    /** Judgements with a digest of 0, which many rows share. */
+    private final Interner<Judgement> templates = new Interner<>();
+
+    private final IntSequenceTable rows = new IntSequenceTable();
+    private final IntArrayList templateIds = new IntArrayList();
+    private final LongArrayList digests = new LongArrayList();
+    private final IntArrayList rounds = new IntArrayList();
+    private final ByteArrayList purposes = new ByteArrayList();
+    private final IntArrayList countedRows = new IntArrayList();
+    private final BitSet repeatedRows = new BitSet();
+    private final BitSet freshResultRows = new BitSet();
+
+    ExperimentTable(FaultSetTable faultSets) {
+        this.faultSets = faultSets;
+    }
+
+    /** Returns the row of {@code experiment}. An existing row keeps its purpose and round. */
+    int internExperiment(Experiment experiment, Purpose purpose, int round) {
+        int row = rows.internSequence(new int[] {
+            seeds.internValue(experiment.seed()),
+            requests.internValue(experiment.request()),
+            faultSets.internSet(experiment.faults())
+        });
+        if (row == templateIds.size()) {
+            templateIds.add(NO_RESULT);
+            digests.add(0);
+            rounds.add(round);
+            purposes.add((byte) purpose.ordinal());
+        }
+        return row;
+    }
+
+    /** Returns the row of {@code experiment}, or {@link IntSequenceTable#ABSENT}. */
+    int findRow(Experiment experiment) {
+        return rows.findId(new int[] {
+            seeds.findId(experiment.seed()), requests.findId(experiment.request()), faultSets.findId(experiment.faults())
+        });
+    }
+
+    Experiment getExperiment(int row) {
+        int[] key = rows.getSequence(row);
+        return new Experiment(seeds.getValue(key[0]), requests.getValue(key[1]), faultSets.getSet(key[2]));
+    }
+
+    boolean hasResult(int row) {
+        return row != IntSequenceTable.ABSENT && templateIds.getInt(row) != NO_RESULT;
+    }
+
+    Judgement getJudgement(int row) {
+        return replaceDigest(templates.getValue(templateIds.getInt(row)), digests.getLong(row));
+    }
+
+    @Nullable
+    Judgement findJudgement(Experiment experiment) {
+        int row = findRow(experiment);
+        return hasResult(row) ? getJudgement(row) : null;
+    }
+
+    /** Records the first result of one task. If {@code row} has a result, {@code judgement} agrees with it. */
+    void recordResult(int row, Judgement judgement, boolean freshTarget) {
+        if (hasResult(row)) {
+            repeatedRows.set(row);
+        } else {
+            templateIds.set(row, templates.internValue(replaceDigest(judgement, 0)));
+            digests.set(row, judgement.evidenceDigest());
+            countedRows.add(row);
+        }
+        if (freshTarget) {
+            freshResultRows.set(row);
+        }
+    }
+
+    /** Returns whether two tasks gave the row's result, at least one of them in a fresh target. */
+    boolean isReproduced(int row) {
+        return repeatedRows.get(row) && freshResultRows.get(row);
+    }
+
+    int getExperimentCount() {
+        return countedRows.size();
+    }
+
+    /** Returns the experiment whose result was the {@code index}-th to be counted. */
+    CountedExperiment getCountedExperiment(int index) {
+        int row = countedRows.getInt(index);
+        return new CountedExperiment(
+                getExperiment(row), getJudgement(row), PURPOSES[purposes.getByte(row)], rounds.getInt(row));
+    }
+
+    private static Judgement replaceDigest(Judgement judgement, long digest) {
+        return new Judgement(
+                judgement.outcome(), judgement.reason(), digest, judgement.cause(), judgement.targetVersion());
+    }
+}

@@ -1,0 +1,114 @@
+package org.ldfi.solver;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Judgement;
+
+/** The reported sets of one cause, and those of them that are selected to run. */
+final class FindingGroup {
+    /** A reported set with the first request of its scope. {@code round} is that of the report. */
+    record Sample(Experiment experiment, int requestIndex, int round) {}
+
+    static final Comparator<Sample> SAMPLE_ORDER = Comparator.comparing(
+                    (Sample sample) -> sample.experiment().faults())
+            .thenComparingLong(sample -> sample.experiment().seed())
+            .thenComparingInt(Sample::requestIndex);
+
+    private final Cause cause;
+    private final String id;
+    private final int confirmCount;
+    private final Int2LongOpenHashMap setCountsByScopeId = new Int2LongOpenHashMap();
+    private final NavigableSet<Sample> samples = new TreeSet<>(SAMPLE_ORDER);
+    /** The samples whose result is still needed. */
+    private final NavigableSet<Sample> uncheckedSamples = new TreeSet<>(SAMPLE_ORDER);
+
+    private @Nullable Sample confirmedSample;
+
+    FindingGroup(Cause cause, int confirmCount) {
+        this.cause = cause;
+        this.id = Finding.computeId(cause);
+        this.confirmCount = Math.max(1, confirmCount);
+    }
+
+    /** Counts a reported set, and returns whether it is selected: one of the {@code confirmCount} smallest so far. */
+    boolean addSet(int scopeId, Sample sample) {
+        setCountsByScopeId.addTo(scopeId, 1);
+        if (confirmCount != Integer.MAX_VALUE) {
+            // A limited selection holds each fault set once, with its first seed and request.
+            Sample lower = samples.floor(sample);
+            if (hasSameFaults(lower, sample) || (samples.size() == confirmCount && samples.last() == lower)) {
+                return false;
+            }
+            Sample higher = samples.higher(sample);
+            if (hasSameFaults(higher, sample) || samples.size() == confirmCount) {
+                Sample displaced = hasSameFaults(higher, sample) ? higher : samples.last();
+                samples.remove(displaced);
+                uncheckedSamples.remove(displaced);
+            }
+        }
+        uncheckedSamples.add(sample);
+        return samples.add(sample);
+    }
+
+    boolean isUnchecked(Sample sample) {
+        return uncheckedSamples.contains(sample);
+    }
+
+    boolean isRepresentative(Sample sample) {
+        return SAMPLE_ORDER.compare(samples.first(), sample) == 0;
+    }
+
+    /** Records that {@code sample} failed with this cause; with {@code isReproduced}, twice. */
+    void acceptFailure(Sample sample, boolean isReproduced) {
+        if (isReproduced && (confirmedSample == null || SAMPLE_ORDER.compare(sample, confirmedSample) < 0)) {
+            confirmedSample = sample;
+        }
+        if (isReproduced || !isRepresentative(sample)) {
+            uncheckedSamples.remove(sample);
+        }
+    }
+
+    /** Returns the size of the smallest selected set whose result is still needed, or {@link Integer#MAX_VALUE}. */
+    int getUncheckedSize() {
+        return uncheckedSamples.isEmpty()
+                ? Integer.MAX_VALUE
+                : uncheckedSamples.first().experiment().faults().size();
+    }
+
+    @Nullable
+    Sample getConfirmedSample() {
+        return confirmedSample;
+    }
+
+    Cause getCause() {
+        return cause;
+    }
+
+    String getId() {
+        return id;
+    }
+
+    Finding createFinding(Sample sample, Judgement judgement, FailingSetTable sets) {
+        long faultSetCount = 0;
+        BitSet affectedRequests = new BitSet();
+        for (Int2LongMap.Entry entry : setCountsByScopeId.int2LongEntrySet()) {
+            FailingSetTable.Scope scope = sets.getScope(entry.getIntKey());
+            affectedRequests.or(scope.requests());
+            if (scope.seed() == sample.experiment().seed() && scope.requests().get(sample.requestIndex())) {
+                faultSetCount += entry.getLongValue();
+            }
+        }
+        return new Finding(id, cause, sample.experiment(), sample.requestIndex(), judgement, faultSetCount, affectedRequests);
+    }
+
+    private static boolean hasSameFaults(@Nullable Sample left, Sample right) {
+        return left != null && left.experiment().faults().equals(right.experiment().faults());
+    }
+}

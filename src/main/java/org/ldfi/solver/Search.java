@@ -1,0 +1,395 @@
+package org.ldfi.solver;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+
+/**
+ * The coordinator's half of a search: a deterministic fold over task results. Two instances that get the same sequence
+ * of {@link #applyResult} and {@link #setMaxExperiments} calls have the same state. It is not thread-safe, and its
+ * views and streams are valid until the next such call.
+ */
+public final class Search {
+    /** What {@link #applyResult} did. */
+    public enum Effect {
+        /** The first result of a task. */
+        APPLIED,
+        /** A copy that agrees, an answer to a closed job, or a result for no known task. The state is unchanged. */
+        IGNORED,
+        /** The result disagrees with an earlier one, so the status is now {@link Status#NONDETERMINISTIC}. */
+        CONTRADICTED
+    }
+
+    /** Whether open tasks should still be dispatched. A late result can change any status. */
+    public enum Status {
+        RUNNING,
+        /** The answer is complete up to {@link SearchOptions#maxFaults}, and its findings are confirmed. */
+        COMPLETE,
+        /** No task is open, and the next experiment would exceed the budget. */
+        BUDGET_EXHAUSTED,
+        /** The target gave two answers to one experiment, or changed its version. This status is final. */
+        NONDETERMINISTIC
+    }
+
+    public static final long UNLIMITED_EXPERIMENTS = Long.MAX_VALUE;
+
+    private static final int CONFIRMATION_PRIORITY = Integer.MIN_VALUE;
+
+    private final SearchOptions options;
+    private final FaultSetTable faultSets = new FaultSetTable();
+    private final ExperimentTable experiments = new ExperimentTable(faultSets);
+    private final TaskTable tasks;
+    private final List<ByteString> deltas = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+    /** Confirmed findings whose sets were withdrawn. Their representatives do fail, but may not be minimal. */
+    private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
+
+    // These three describe the current strategy, and are cleared by a fall-back.
+    private final BitSet requestedRows = new BitSet();
+    private final BitSet freshRequestedRows = new BitSet();
+    private final BitSet deliveredRows = new BitSet();
+
+    private FindingTable findings;
+    private Strategy strategy;
+    private SearchOptions.Mode mode;
+    private @Nullable String fallBackReason;
+    private @Nullable String targetVersion;
+    private @Nullable String nondeterminism;
+    private int roundCount;
+
+    /** Starts a search, which opens its first tasks. At most {@code maxExperiments} distinct experiments open. */
+    public Search(SearchOptions options, long maxExperiments) {
+        this(options, maxExperiments, Strategies::createStrategy);
+    }
+
+    Search(SearchOptions options, long maxExperiments, BiFunction<SearchOptions, StrategyContext, Strategy> factory) {
+        this.options = options;
+        this.mode = options.mode();
+        this.tasks = new TaskTable(maxExperiments, options.workerCount());
+        this.findings = new FindingTable(options, faultSets, experiments);
+        this.strategy = factory.apply(options, new Context());
+        strategy.start();
+        finishStep();
+    }
+
+    /** Applies a result. Copies, late results and any order of open tasks are allowed. */
+    public Effect applyResult(TaskResult result) {
+        Effect effect = result instanceof TaskResult.Ran ran ? applyRun(ran) : applyAnswer((TaskResult.Solved) result);
+        if (effect == Effect.APPLIED) {
+            finishStep();
+        }
+        return effect;
+    }
+
+    /** Changes the budget. A larger one resumes a search whose status is {@link Status#BUDGET_EXHAUSTED}. */
+    public void setMaxExperiments(long maxExperiments) {
+        tasks.setMaxExperiments(maxExperiments);
+        finishStep();
+    }
+
+    /** Sets or removes the only listener, which at once receives every task that is already open. */
+    public void setTaskListener(@Nullable TaskListener listener) {
+        tasks.setListener(listener);
+    }
+
+    /** Returns a view of the open tasks in {@link Task#DISPATCH_ORDER}. */
+    public Collection<Task> getOpenTasks() {
+        return tasks.getOpenTasks();
+    }
+
+    public @Nullable Task findOpenTask(long taskId) {
+        return tasks.findOpenTask(taskId);
+    }
+
+    /** Returns the number of deltas. */
+    public int getLineageVersion() {
+        return deltas.size();
+    }
+
+    /** Returns the deltas that take a worker from {@code fromVersion} to {@code toVersion}. */
+    public List<ByteString> getDeltas(int fromVersion, int toVersion) {
+        return List.copyOf(deltas.subList(fromVersion, toVersion));
+    }
+
+    public Status getStatus() {
+        if (nondeterminism != null) {
+            return Status.NONDETERMINISTIC;
+        }
+        if (getCompleteSize() == options.maxFaults()) {
+            return Status.COMPLETE;
+        }
+        return tasks.isBudgetExhausted() ? Status.BUDGET_EXHAUSTED : Status.RUNNING;
+    }
+
+    /**
+     * Returns the largest size up to which every minimal failing set is known and its finding confirmed, or -1. It
+     * decreases when the target is found to break a promise.
+     */
+    public int getCompleteSize() {
+        if (nondeterminism != null) {
+            return -1;
+        }
+        return Math.min(options.maxFaults(), Math.min(strategy.getCompleteSize(), findings.getConfirmedSize()));
+    }
+
+    /** Returns the description of the first disagreement between results, or null. */
+    public @Nullable String getNondeterminism() {
+        return nondeterminism;
+    }
+
+    /** Returns the first version that the target reported, or null. */
+    public @Nullable String getTargetVersion() {
+        return targetVersion;
+    }
+
+    public SearchOptions getOptions() {
+        return options;
+    }
+
+    /** Returns the reasoning in use, which is {@code WHOLE_RUN} after a fall-back. */
+    public SearchOptions.Mode getMode() {
+        return mode;
+    }
+
+    public long getExperimentCount() {
+        return experiments.getExperimentCount();
+    }
+
+    public SearchProgress getProgress() {
+        int completeSize = getCompleteSize();
+        return new SearchProgress(
+                completeSize,
+                Math.min(completeSize + 1, options.maxFaults()),
+                strategy.getPendingCandidateCount(),
+                getExperimentCount(),
+                roundCount,
+                getRequestClasses().size(),
+                getFindings().size(),
+                findings.getSetCount(),
+                getOpenTasks().size());
+    }
+
+    /** Returns the confirmed findings, ordered by their representative sets. */
+    public List<Finding> getFindings() {
+        Map<String, Finding> findingsById = new TreeMap<>(withdrawnFindings);
+        int completeSize = getCompleteSize();
+        // A withdrawn representative within the complete size has been reported again, or is not minimal.
+        findingsById.values().removeIf(finding -> finding.experiment().faults().size() <= completeSize);
+        findings.getConfirmedFindings().forEach(finding -> findingsById.put(finding.id(), finding));
+        return findingsById.values().stream()
+                .sorted(Comparator.comparing(finding -> finding.experiment().faults()))
+                .toList();
+    }
+
+    /** Returns the messages for the user about broken promises and weaker reasoning, oldest first. */
+    public List<String> getNotices() {
+        return List.copyOf(notices);
+    }
+
+    /** Returns the target's promises on which the conclusions rest. */
+    public List<String> getPromises() {
+        return strategy.getPromises();
+    }
+
+    /** Returns the classes of equivalent requests, as indexes into {@link SearchOptions#requests}. */
+    public List<BitSet> getRequestClasses() {
+        return strategy.getRequestClasses();
+    }
+
+    /** Returns the counted result of {@code experiment}, or null. */
+    public @Nullable Judgement findJudgement(Experiment experiment) {
+        return experiments.findJudgement(experiment);
+    }
+
+    /** Streams the counted experiments in the order of their first results, skipping the first {@code fromIndex}. */
+    public Stream<CountedExperiment> streamExperiments(int fromIndex) {
+        return IntStream.range(fromIndex, experiments.getExperimentCount()).mapToObj(experiments::getCountedExperiment);
+    }
+
+    /** Streams the minimal failing sets of all seeds and requests, in the order of their printed lines. */
+    public Stream<FailingSet> streamFailingSets() {
+        return findings.streamSets(scope -> true);
+    }
+
+    /** Streams the minimal failing sets of one seed and request, as {@code ldfi fault-sets} prints them. */
+    public Stream<FailingSet> streamFailingSets(long seed, int requestIndex) {
+        return findings.streamSets(scope -> scope.seed() == seed && scope.requests().get(requestIndex));
+    }
+
+    private Effect applyAnswer(TaskResult.Solved solved) {
+        if (nondeterminism != null || !(tasks.findOpenTask(solved.taskId()) instanceof Task.Solve)) {
+            return Effect.IGNORED;
+        }
+        tasks.closeTask(solved.taskId());
+        strategy.acceptAnswer(solved.taskId(), solved.answer());
+        return Effect.APPLIED;
+    }
+
+    private Effect applyRun(TaskResult.Ran ran) {
+        long taskId = ran.taskId();
+        if (!tasks.isIssuedRun(taskId)) {
+            return Effect.IGNORED;
+        }
+        int row = tasks.getRow(taskId);
+        Judgement judgement = ran.judgement();
+        Task task = tasks.closeTask(taskId);
+        String disagreement = findDisagreement(row, judgement);
+        if (disagreement != null) {
+            if (nondeterminism == null) {
+                nondeterminism = disagreement;
+                notices.add(disagreement);
+            }
+            if (!experiments.hasResult(row)) {
+                experiments.recordResult(row, judgement, false);
+            }
+            return Effect.CONTRADICTED;
+        }
+        if (!tasks.markFinished(taskId)) {
+            return Effect.IGNORED;
+        }
+        experiments.recordResult(row, judgement, tasks.isFreshRun(taskId));
+        int round = tasks.getRound(taskId);
+        roundCount = Math.max(roundCount, round);
+        if (nondeterminism == null) {
+            findings.checkResult(row);
+            // A cancelled run is counted, but its observation is for a strategy that has been replaced.
+            if (task instanceof Task.Run run && !deliveredRows.get(row)) {
+                deliveredRows.set(row);
+                strategy.acceptResult(run.experiment(), judgement, ran.observation(), round, ran.elapsedMs());
+            }
+        }
+        return Effect.APPLIED;
+    }
+
+    private @Nullable String findDisagreement(int row, Judgement judgement) {
+        if (targetVersion == null) {
+            targetVersion = judgement.targetVersion();
+        } else if (judgement.targetVersion() != null && !targetVersion.equals(judgement.targetVersion())) {
+            return "the target's version changed from '" + targetVersion + "' to '" + judgement.targetVersion()
+                    + "' during the campaign";
+        }
+        if (!experiments.hasResult(row) || experiments.getJudgement(row).agreesWith(judgement)) {
+            return null;
+        }
+        return "the target is not deterministic: " + describeExperiment(experiments.getExperiment(row)) + " gave "
+                + describeJudgement(experiments.getJudgement(row)) + " and then " + describeJudgement(judgement);
+    }
+
+    /** Does what the strategy's calls left for the end of the step, when all its reports are known. */
+    private void finishStep() {
+        if (nondeterminism != null) {
+            return;
+        }
+        findings.requestConfirmations(this::requestConfirmation);
+        Experiment refuted = findings.getRefutedExperiment();
+        if (refuted != null && fallBackReason == null) {
+            fallBackReason = describeExperiment(refuted) + " did not fail as its lineage predicted";
+        }
+        if (fallBackReason != null) {
+            startWholeRunStrategy(fallBackReason);
+            findings.requestConfirmations(this::requestConfirmation);
+        }
+        tasks.openAffordableRuns();
+    }
+
+    private void startWholeRunStrategy(String reason) {
+        withdrawFindings(reason + "; continuing with the whole-run search");
+        fallBackReason = null;
+        tasks.cancelAllTasks();
+        requestedRows.clear();
+        freshRequestedRows.clear();
+        deliveredRows.clear();
+        deltas.add(DeltaEnvelope.FALL_BACK);
+        mode = SearchOptions.Mode.WHOLE_RUN;
+        strategy = Strategies.createWholeRunStrategy(options, new Context());
+        strategy.start();
+    }
+
+    private void withdrawFindings(String notice) {
+        notices.add(notice);
+        findings.getConfirmedFindings().forEach(finding -> withdrawnFindings.put(finding.id(), finding));
+        findings = new FindingTable(options, faultSets, experiments);
+    }
+
+    private void requestConfirmation(int row, Experiment experiment, int round, boolean needsFreshRun) {
+        if (!experiments.hasResult(row)) {
+            requestRun(row, experiment, Purpose.CONFIRMATION, CONFIRMATION_PRIORITY, round);
+        }
+        if (needsFreshRun && !freshRequestedRows.get(row)) {
+            freshRequestedRows.set(row);
+            tasks.addRun(row, round, CONFIRMATION_PRIORITY, deltas.size(), experiment, Purpose.CONFIRMATION, true);
+        }
+    }
+
+    private void requestRun(int row, Experiment experiment, Purpose purpose, int priority, int round) {
+        if (!requestedRows.get(row)) {
+            requestedRows.set(row);
+            tasks.addRun(row, round, priority, deltas.size(), experiment, purpose, false);
+        }
+    }
+
+    private static String describeExperiment(Experiment experiment) {
+        return "the fault set [" + experiment.faults() + "] with seed " + experiment.seed() + " and request "
+                + experiment.request().attributes();
+    }
+
+    private static String describeJudgement(Judgement judgement) {
+        String reason = judgement.reason().isEmpty() ? "" : judgement.reason() + "; ";
+        return String.format("%s (%sevidence digest %016x)", judgement.outcome().getLabel(), reason, judgement.evidenceDigest());
+    }
+
+    private final class Context implements StrategyContext {
+        @Override
+        public void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round) {
+            requestRun(experiments.internExperiment(experiment, purpose, round), experiment, purpose, priority, round);
+        }
+
+        @Override
+        public @Nullable Judgement getJudgement(Experiment experiment) {
+            return experiments.findJudgement(experiment);
+        }
+
+        @Override
+        public long requestJob(ByteString job, int priority) {
+            return tasks.openJob(priority, deltas.size(), job);
+        }
+
+        @Override
+        public void cancelJob(long jobId) {
+            tasks.closeTask(jobId);
+        }
+
+        @Override
+        public void publishDelta(ByteString delta) {
+            deltas.add(DeltaEnvelope.wrapDelta(delta));
+        }
+
+        @Override
+        public void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
+            findings.addSet(seed, requests, faults, cause, round);
+        }
+
+        @Override
+        public void withdrawConclusions(String reason) {
+            withdrawFindings(reason);
+        }
+
+        @Override
+        public void fallBackToWholeRun(String reason) {
+            fallBackReason = reason;
+        }
+    }
+}

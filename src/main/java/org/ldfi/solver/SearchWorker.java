@@ -1,0 +1,59 @@
+package org.ldfi.solver;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.ldfi.model.Evidence;
+
+/** The worker's half of a search. It is thread-safe, so that the worker threads of a process share one lineage. */
+public final class SearchWorker {
+    private final SearchOptions options;
+    private volatile StrategyWorker strategy;
+    private volatile int lineageVersion;
+
+    public SearchWorker(SearchOptions options) {
+        this.options = options;
+        this.strategy = Strategies.createWorker(options);
+    }
+
+    /** Returns the number of merged deltas. A task needs at least its {@link Task#lineageVersion}. */
+    public int getLineageVersion() {
+        return lineageVersion;
+    }
+
+    /** Merges the deltas from {@code fromVersion} on, skipping those already merged. A gap is an error. */
+    public synchronized void mergeDeltas(int fromVersion, List<ByteString> deltas) {
+        requireVersion(fromVersion);
+        int version = lineageVersion;
+        for (ByteString delta : deltas.subList(Math.min(version - fromVersion, deltas.size()), deltas.size())) {
+            if (delta.equals(DeltaEnvelope.FALL_BACK)) {
+                strategy = Strategies.createWholeRunWorker(options);
+            } else {
+                strategy.mergeDelta(DeltaEnvelope.unwrapDelta(delta));
+            }
+            version++;
+            lineageVersion = version;
+        }
+    }
+
+    /** Checks the target's answer to {@code task} and reduces it to a result. */
+    public TaskResult.Ran reduceEvidence(Task.Run task, Evidence evidence, long elapsedMs) {
+        throw new UnsupportedOperationException("the evidence checks are not implemented yet");
+    }
+
+    /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */
+    public TaskResult.Ran reduceTargetFailure(Task.Run task, String message, long elapsedMs) {
+        throw new UnsupportedOperationException("the evidence checks are not implemented yet");
+    }
+
+    public TaskResult.Solved solveJob(Task.Solve task) {
+        requireVersion(task.lineageVersion());
+        return new TaskResult.Solved(task.id(), strategy.solveJob(task.job()));
+    }
+
+    private void requireVersion(int requiredVersion) {
+        if (lineageVersion < requiredVersion) {
+            throw new IllegalStateException(
+                    "lineage version " + requiredVersion + " is required, but only " + lineageVersion + " deltas are merged");
+        }
+    }
+}

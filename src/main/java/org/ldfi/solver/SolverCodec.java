@@ -1,0 +1,182 @@
+package org.ldfi.solver;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.solver.proto.CauseMessage;
+import org.ldfi.solver.proto.ExperimentMessage;
+import org.ldfi.solver.proto.JudgementMessage;
+import org.ldfi.solver.proto.RequestMessage;
+import org.ldfi.solver.proto.SearchOptionsMessage;
+import org.ldfi.solver.proto.TaskMessage;
+import org.ldfi.solver.proto.TaskResultMessage;
+
+/** Converts the search's records to and from the messages of {@code solver.proto}. */
+public final class SolverCodec {
+    private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final Purpose[] PURPOSES = Purpose.values();
+
+    private SolverCodec() {}
+
+    public static SearchOptionsMessage encodeOptions(SearchOptions options) {
+        return SearchOptionsMessage.newBuilder()
+                .setMaxFaults(options.maxFaults())
+                .setMaxCrashes(options.maxCrashes())
+                .addAllSeeds(options.seeds())
+                .addAllRequests(options.requests().stream().map(SolverCodec::encodeRequest).toList())
+                .addAllFaultKinds(options.filter().kinds().stream().map(FaultKind::getLabel).toList())
+                .addAllInclude(options.filter().include())
+                .addAllExclude(options.filter().exclude())
+                .setMode(options.mode().name())
+                .setPacking(options.packing().name())
+                .setConfirmCount(options.confirmCount())
+                .setAuditCount(options.auditCount())
+                .addAllClassBy(options.classBy())
+                .addAllWarmStart(options.warmStart().stream().map(SolverCodec::encodeExperiment).toList())
+                .setWorkerCount(options.workerCount())
+                .build();
+    }
+
+    public static SearchOptions decodeOptions(SearchOptionsMessage message) {
+        return new SearchOptions(
+                message.getMaxFaults(),
+                message.getMaxCrashes(),
+                message.getSeedsList().stream().toList(),
+                message.getRequestsList().stream().map(SolverCodec::decodeRequest).toList(),
+                new FaultFilter(
+                        message.getFaultKindsList().stream().map(FaultKind::parse).toList(),
+                        message.getIncludeList(),
+                        message.getExcludeList()),
+                SearchOptions.Mode.valueOf(message.getMode()),
+                SearchOptions.Packing.valueOf(message.getPacking()),
+                message.getConfirmCount(),
+                message.getAuditCount(),
+                message.getClassByList().stream().toList(),
+                message.getWarmStartList().stream().map(SolverCodec::decodeExperiment).toList(),
+                message.getWorkerCount());
+    }
+
+    public static TaskMessage encodeTask(Task task) {
+        TaskMessage.Builder builder = TaskMessage.newBuilder()
+                .setId(task.id())
+                .setPriority(task.priority())
+                .setLineageVersion(task.lineageVersion());
+        if (task instanceof Task.Run run) {
+            builder.setRun(TaskMessage.Run.newBuilder()
+                    .setExperiment(encodeExperiment(run.experiment()))
+                    .setPurposeValue(run.purpose().ordinal())
+                    .setFreshTarget(run.freshTarget()));
+        } else {
+            builder.setJob(((Task.Solve) task).job());
+        }
+        return builder.build();
+    }
+
+    public static Task decodeTask(TaskMessage message) {
+        if (!message.hasRun()) {
+            return new Task.Solve(message.getId(), message.getPriority(), message.getLineageVersion(), message.getJob());
+        }
+        TaskMessage.Run run = message.getRun();
+        return new Task.Run(
+                message.getId(),
+                message.getPriority(),
+                message.getLineageVersion(),
+                decodeExperiment(run.getExperiment()),
+                PURPOSES[run.getPurposeValue()],
+                run.getFreshTarget());
+    }
+
+    public static TaskResultMessage encodeResult(TaskResult result) {
+        TaskResultMessage.Builder builder = TaskResultMessage.newBuilder().setTaskId(result.taskId());
+        if (result instanceof TaskResult.Ran ran) {
+            builder.setRan(TaskResultMessage.Ran.newBuilder()
+                    .setJudgement(encodeJudgement(ran.judgement()))
+                    .setObservation(ran.observation())
+                    .setElapsedMs(ran.elapsedMs()));
+        } else {
+            builder.setAnswer(((TaskResult.Solved) result).answer());
+        }
+        return builder.build();
+    }
+
+    public static TaskResult decodeResult(TaskResultMessage message) {
+        if (!message.hasRan()) {
+            return new TaskResult.Solved(message.getTaskId(), message.getAnswer());
+        }
+        TaskResultMessage.Ran ran = message.getRan();
+        return new TaskResult.Ran(
+                message.getTaskId(), decodeJudgement(ran.getJudgement()), ran.getObservation(), ran.getElapsedMs());
+    }
+
+    public static ExperimentMessage encodeExperiment(Experiment experiment) {
+        return ExperimentMessage.newBuilder()
+                .setSeed(experiment.seed())
+                .setRequest(encodeRequest(experiment.request()))
+                .addAllFaultIds(experiment.faults().getIds())
+                .build();
+    }
+
+    public static Experiment decodeExperiment(ExperimentMessage message) {
+        return new Experiment(
+                message.getSeed(), decodeRequest(message.getRequest()), FaultSet.parse(message.getFaultIdsList()));
+    }
+
+    public static RequestMessage encodeRequest(Request request) {
+        return RequestMessage.newBuilder()
+                .addAllKeys(request.attributes().keySet())
+                .addAllValues(request.attributes().values())
+                .build();
+    }
+
+    public static Request decodeRequest(RequestMessage message) {
+        Map<String, String> attributes = new TreeMap<>();
+        for (int index = 0; index < message.getKeysCount(); index++) {
+            attributes.put(message.getKeys(index), message.getValues(index));
+        }
+        return new Request(attributes);
+    }
+
+    public static JudgementMessage encodeJudgement(Judgement judgement) {
+        JudgementMessage.Builder builder = JudgementMessage.newBuilder()
+                .setOutcomeValue(judgement.outcome().ordinal())
+                .setReason(judgement.reason())
+                .setEvidenceDigest(judgement.evidenceDigest());
+        if (judgement.cause() != null) {
+            builder.setCause(encodeCause(judgement.cause()));
+        }
+        if (judgement.targetVersion() != null) {
+            builder.setTargetVersion(judgement.targetVersion());
+        }
+        return builder.build();
+    }
+
+    public static Judgement decodeJudgement(JudgementMessage message) {
+        return new Judgement(
+                OUTCOMES[message.getOutcomeValue()],
+                message.getReason(),
+                message.getEvidenceDigest(),
+                message.hasCause() ? decodeCause(message.getCause()) : null,
+                message.hasTargetVersion() ? message.getTargetVersion() : null);
+    }
+
+    public static CauseMessage encodeCause(Cause cause) {
+        return CauseMessage.newBuilder()
+                .setKindValue(cause.kind().ordinal())
+                .setService(cause.service())
+                .setSubject(cause.subject())
+                .setMechanism(cause.mechanism())
+                .build();
+    }
+
+    public static Cause decodeCause(CauseMessage message) {
+        return new Cause(
+                OUTCOMES[message.getKindValue()], message.getService(), message.getSubject(), message.getMechanism());
+    }
+}
