@@ -52,7 +52,9 @@ final class ExperimentTable {
     /** Returns the row of {@code experiment}, or {@link IntSequenceTable#ABSENT}. */
     int findRow(Experiment experiment) {
         return rows.findId(new int[] {
-            seeds.findId(experiment.seed()), requests.findId(experiment.request()), faultSets.findId(experiment.faults())
+            seeds.findId(experiment.seed()),
+            requests.findId(experiment.request()),
+            faultSets.findId(experiment.faults())
         });
     }
 

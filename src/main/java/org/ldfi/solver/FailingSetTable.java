@@ -56,7 +56,8 @@ final class FailingSetTable {
     /** Returns {@code rows} in the order of their printed lines. */
     IntStream sortRows(IntStream rows) {
         int[] sortedRows = rows.toArray();
-        IntArrays.mergeSort(sortedRows, (left, right) -> faultSets.compareLines(setIds.getInt(left), setIds.getInt(right)));
+        IntArrays.mergeSort(
+                sortedRows, (left, right) -> faultSets.compareLines(setIds.getInt(left), setIds.getInt(right)));
         return IntStream.of(sortedRows);
     }
 }

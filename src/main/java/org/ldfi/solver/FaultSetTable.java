@@ -24,7 +24,8 @@ final class FaultSetTable {
     }
 
     FaultSet getSet(int id) {
-        return new FaultSet(Arrays.stream(sets.getSequence(id)).mapToObj(faults::getValue).toList());
+        return new FaultSet(
+                Arrays.stream(sets.getSequence(id)).mapToObj(faults::getValue).toList());
     }
 
     /** Compares two sets as their printed lines compare by code point. */
@@ -40,7 +41,8 @@ final class FaultSetTable {
         if (leftFault.subject().startsWith(rightFault.subject())
                 || rightFault.subject().startsWith(leftFault.subject())) {
             // The separator after the shorter id takes part in the comparison.
-            return CodePointOrder.compare(getSet(leftId).toString(), getSet(rightId).toString());
+            return CodePointOrder.compare(
+                    getSet(leftId).toString(), getSet(rightId).toString());
         }
         return leftFault.compareTo(rightFault);
     }

@@ -105,10 +105,12 @@ final class FindingGroup {
                 faultSetCount += entry.getLongValue();
             }
         }
-        return new Finding(id, cause, sample.experiment(), sample.requestIndex(), judgement, faultSetCount, affectedRequests);
+        return new Finding(
+                id, cause, sample.experiment(), sample.requestIndex(), judgement, faultSetCount, affectedRequests);
     }
 
     private static boolean hasSameFaults(@Nullable Sample left, Sample right) {
-        return left != null && left.experiment().faults().equals(right.experiment().faults());
+        return left != null
+                && left.experiment().faults().equals(right.experiment().faults());
     }
 }

@@ -44,7 +44,8 @@ final class FindingTable {
         }
         FindingGroup group = groups.get(groupId);
         int requestIndex = requests.nextSetBit(0);
-        Sample sample = new Sample(new Experiment(seed, options.requests().get(requestIndex), faults), requestIndex, round);
+        Sample sample =
+                new Sample(new Experiment(seed, options.requests().get(requestIndex), faults), requestIndex, round);
         if (group.addSet(sets.addSet(seed, requests, faults, groupId), sample)) {
             newSelections.add(new Selection(group, sample));
         }
@@ -60,7 +61,8 @@ final class FindingTable {
                 awaitedSelectionsByRow.put(row, selection);
                 checkResult(row);
                 if (selection.group().isUnchecked(sample)) {
-                    requester.requestConfirmation(row, sample.experiment(), round, selection.group().isRepresentative(sample));
+                    requester.requestConfirmation(
+                            row, sample.experiment(), round, selection.group().isRepresentative(sample));
                 }
             }
         }
@@ -126,8 +128,14 @@ final class FindingTable {
     private FailingSet createFailingSet(int row) {
         FailingSetTable.Scope scope = sets.getScopeOfRow(row);
         FaultSet faults = sets.getFaults(row);
-        Experiment experiment = new Experiment(scope.seed(), options.requests().get(scope.requests().nextSetBit(0)), faults);
+        Experiment experiment = new Experiment(
+                scope.seed(), options.requests().get(scope.requests().nextSetBit(0)), faults);
         boolean predicted = !experiments.hasResult(experiments.findRow(experiment));
-        return new FailingSet(scope.seed(), scope.requests(), faults, groups.get(sets.getGroupId(row)).getId(), predicted);
+        return new FailingSet(
+                scope.seed(),
+                scope.requests(),
+                faults,
+                groups.get(sets.getGroupId(row)).getId(),
+                predicted);
     }
 }

@@ -1,9 +1,9 @@
 package org.ldfi.solver;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntHash;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import java.util.Arrays;
 
 /** Assigns consecutive ids to distinct int sequences, which it stores in one array, with no object for each. */

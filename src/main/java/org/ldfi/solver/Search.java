@@ -226,7 +226,8 @@ public final class Search {
 
     /** Streams the minimal failing sets of one seed and request, as {@code ldfi fault-sets} prints them. */
     public Stream<FailingSet> streamFailingSets(long seed, int requestIndex) {
-        return findings.streamSets(scope -> scope.seed() == seed && scope.requests().get(requestIndex));
+        return findings.streamSets(
+                scope -> scope.seed() == seed && scope.requests().get(requestIndex));
     }
 
     private Effect applyAnswer(TaskResult.Solved solved) {
@@ -348,7 +349,8 @@ public final class Search {
 
     private static String describeJudgement(Judgement judgement) {
         String reason = judgement.reason().isEmpty() ? "" : judgement.reason() + "; ";
-        return String.format("%s (%sevidence digest %016x)", judgement.outcome().getLabel(), reason, judgement.evidenceDigest());
+        return String.format(
+                "%s (%sevidence digest %016x)", judgement.outcome().getLabel(), reason, judgement.evidenceDigest());
     }
 
     private final class Context implements StrategyContext {

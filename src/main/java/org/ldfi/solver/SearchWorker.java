@@ -41,7 +41,7 @@ public final class SearchWorker {
     }
 
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */
-    public TaskResult.Ran reduceTargetFailure(Task.Run task, String message, long elapsedMs) {
+    public static TaskResult.Ran reduceTargetFailure(long taskId, String message, long elapsedMs) {
         throw new UnsupportedOperationException("the evidence checks are not implemented yet");
     }
 
@@ -52,8 +52,8 @@ public final class SearchWorker {
 
     private void requireVersion(int requiredVersion) {
         if (lineageVersion < requiredVersion) {
-            throw new IllegalStateException(
-                    "lineage version " + requiredVersion + " is required, but only " + lineageVersion + " deltas are merged");
+            throw new IllegalStateException("lineage version " + requiredVersion + " is required, but only "
+                    + lineageVersion + " deltas are merged");
         }
     }
 }

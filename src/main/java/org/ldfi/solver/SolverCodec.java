@@ -30,8 +30,12 @@ public final class SolverCodec {
                 .setMaxFaults(options.maxFaults())
                 .setMaxCrashes(options.maxCrashes())
                 .addAllSeeds(options.seeds())
-                .addAllRequests(options.requests().stream().map(SolverCodec::encodeRequest).toList())
-                .addAllFaultKinds(options.filter().kinds().stream().map(FaultKind::getLabel).toList())
+                .addAllRequests(options.requests().stream()
+                        .map(SolverCodec::encodeRequest)
+                        .toList())
+                .addAllFaultKinds(options.filter().kinds().stream()
+                        .map(FaultKind::getLabel)
+                        .toList())
                 .addAllInclude(options.filter().include())
                 .addAllExclude(options.filter().exclude())
                 .setMode(options.mode().name())
@@ -39,7 +43,9 @@ public final class SolverCodec {
                 .setConfirmCount(options.confirmCount())
                 .setAuditCount(options.auditCount())
                 .addAllClassBy(options.classBy())
-                .addAllWarmStart(options.warmStart().stream().map(SolverCodec::encodeExperiment).toList())
+                .addAllWarmStart(options.warmStart().stream()
+                        .map(SolverCodec::encodeExperiment)
+                        .toList())
                 .setWorkerCount(options.workerCount())
                 .build();
     }
@@ -49,9 +55,13 @@ public final class SolverCodec {
                 message.getMaxFaults(),
                 message.getMaxCrashes(),
                 message.getSeedsList().stream().toList(),
-                message.getRequestsList().stream().map(SolverCodec::decodeRequest).toList(),
+                message.getRequestsList().stream()
+                        .map(SolverCodec::decodeRequest)
+                        .toList(),
                 new FaultFilter(
-                        message.getFaultKindsList().stream().map(FaultKind::parse).toList(),
+                        message.getFaultKindsList().stream()
+                                .map(FaultKind::parse)
+                                .toList(),
                         message.getIncludeList(),
                         message.getExcludeList()),
                 SearchOptions.Mode.valueOf(message.getMode()),
@@ -59,7 +69,9 @@ public final class SolverCodec {
                 message.getConfirmCount(),
                 message.getAuditCount(),
                 message.getClassByList().stream().toList(),
-                message.getWarmStartList().stream().map(SolverCodec::decodeExperiment).toList(),
+                message.getWarmStartList().stream()
+                        .map(SolverCodec::decodeExperiment)
+                        .toList(),
                 message.getWorkerCount());
     }
 
@@ -81,7 +93,8 @@ public final class SolverCodec {
 
     public static Task decodeTask(TaskMessage message) {
         if (!message.hasRun()) {
-            return new Task.Solve(message.getId(), message.getPriority(), message.getLineageVersion(), message.getJob());
+            return new Task.Solve(
+                    message.getId(), message.getPriority(), message.getLineageVersion(), message.getJob());
         }
         TaskMessage.Run run = message.getRun();
         return new Task.Run(
