@@ -1,0 +1,96 @@
+package org.ldfi.report.store;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.ldfi.model.InputException;
+import org.ldfi.solver.FailingSet;
+
+/**
+ * Reads a campaign's output directory. Every method throws {@link InputException} for a missing, damaged or newer
+ * file. {@link CampaignDirectoryWriter} writes {@code result.json} last, so the other files exist when it does.
+ */
+public final class CampaignDirectory {
+    static final String MANIFEST_FILE = "campaign.json";
+    static final String RESULT_FILE = "result.json";
+    static final String EXPERIMENTS_FILE = "experiments.jsonl";
+    static final String FAILING_SETS_FILE = "failing-sets.jsonl";
+    static final String LINEAGE_FILE = "lineage.bin";
+
+    private final Path path;
+
+    private CampaignDirectory(Path path) {
+        this.path = path;
+    }
+
+    public static CampaignDirectory open(Path path) {
+        if (!Files.isDirectory(path)) {
+            throw new InputException(path + ": no such directory");
+        }
+        if (!holdsCampaign(path)) {
+            throw new InputException(path + ": not the output directory of a campaign; it has no " + MANIFEST_FILE);
+        }
+        return new CampaignDirectory(path);
+    }
+
+    public static boolean holdsCampaign(Path path) {
+        return Files.isRegularFile(path.resolve(MANIFEST_FILE));
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    public boolean hasResult() {
+        return Files.exists(path.resolve(RESULT_FILE));
+    }
+
+    public CampaignManifest readManifest() {
+        return VersionedJson.readDocument(path.resolve(MANIFEST_FILE), CampaignManifest.class);
+    }
+
+    public CampaignResult readResult() {
+        return VersionedJson.readDocument(resolveResultFile(RESULT_FILE), CampaignResult.class);
+    }
+
+    /** Returns the finding with {@code id}, or the only one whose id starts with it. */
+    public FindingRecord readFinding(String id) {
+        List<FindingRecord> findings = readResult().findings();
+        List<FindingRecord> matches = findings.stream()
+                .filter(finding -> !id.isEmpty() && finding.id().startsWith(id))
+                .toList();
+        if (matches.size() == 1) {
+            return matches.get(0);
+        }
+        List<String> ids = (matches.isEmpty() ? findings : matches)
+                .stream().map(FindingRecord::id).toList();
+        throw new InputException(path + ": " + (matches.isEmpty() ? "unknown" : "ambiguous") + " finding id '" + id
+                + "'; "
+                + (ids.isEmpty() ? "the campaign has no findings" : "expected one of " + String.join(", ", ids)));
+    }
+
+    /** Streams every counted experiment. */
+    public void forEachExperiment(Consumer<ExperimentRecord> consumer) {
+        VersionedJson.readLines(resolveResultFile(EXPERIMENTS_FILE), ExperimentRecord.class, consumer);
+    }
+
+    /** Streams the minimal failing sets of all seeds and requests, in the order of their printed lines. */
+    public void forEachFailingSet(Consumer<FailingSet> consumer) {
+        FailingSetFile.read(resolveResultFile(FAILING_SETS_FILE), consumer);
+    }
+
+    /** Returns the lineage deltas, in the order in which workers merged them. */
+    public List<ByteString> readLineageDeltas() {
+        return LineageFile.read(resolveResultFile(LINEAGE_FILE));
+    }
+
+    private Path resolveResultFile(String name) {
+        if (!hasResult()) {
+            throw new InputException(
+                    path + ": the campaign has no " + RESULT_FILE + " yet; repeat its 'ldfi run' command to resume it");
+        }
+        return path.resolve(name);
+    }
+}

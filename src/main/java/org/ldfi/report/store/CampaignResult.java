@@ -1,0 +1,72 @@
+package org.ldfi.report.store;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@code result.json}.
+ *
+ * @param completeUpTo the largest size at which the list of minimal failing sets is known to be complete
+ * @param experimentCount distinct (seed, request, fault set) triples that ran, whatever they ran for
+ * @param roundCount the longest chain of experiments of which each needed the result of the one before
+ * @param findings confirmed findings, smallest fault set first
+ * @param promises the target's promises on which the conclusions rest
+ * @param notices what the user should know about this campaign, such as a withdrawn promise
+ */
+public record CampaignResult(
+        Verdict verdict,
+        int maxFaults,
+        @Nullable Integer completeUpTo,
+        StopReason stopReason,
+        Scope scope,
+        long experimentCount,
+        int roundCount,
+        int requestClassCount,
+        SetCounts setCounts,
+        Instant startedAt,
+        long durationMs,
+        List<String> promises,
+        List<String> notices,
+        List<FindingRecord> findings,
+        List<ProgressSample> progress) {
+    /**
+     * What the verdict holds for.
+     *
+     * @param target the target's file name or command
+     * @param targetVersion the version that the target reported, if any
+     * @param uncoveredFaultKinds the kinds that ldfi can inject and this campaign did not
+     * @param search {@code guarded} or {@code whole-run}
+     */
+    public record Scope(
+            String target,
+            String targetDigest,
+            @Nullable String targetVersion,
+            List<Long> seeds,
+            int requestCount,
+            List<String> faultKinds,
+            List<String> uncoveredFaultKinds,
+            List<String> include,
+            List<String> exclude,
+            int maxCrashes,
+            List<String> classBy,
+            String search) {}
+
+    /**
+     * How much of the answer ran and how much was derived from lineage. A set counts once for each seed and each group
+     * of requests for which the search reported it.
+     *
+     * @param failingRun minimal failing sets that ran
+     * @param failingPredicted minimal failing sets that were derived and did not run
+     * @param audited derived sets that the audit ran and compared with their derivation
+     */
+    public record SetCounts(long failingRun, long failingPredicted, long audited) {}
+
+    /** The state of the search {@code elapsedMs} after submission. */
+    public record ProgressSample(
+            long elapsedMs,
+            @Nullable Integer completeUpTo,
+            long candidateCount,
+            long experimentCount,
+            int findingCount) {}
+}

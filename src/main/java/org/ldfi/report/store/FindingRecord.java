@@ -1,0 +1,37 @@
+package org.ldfi.report.store;
+
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+
+/**
+ * A confirmed finding: the minimal failing sets of one cause, with the experiment that reproduces it.
+ *
+ * @param id a digest of the cause, stable across campaigns
+ * @param requestIndex the index of {@code request} in the campaign's requests
+ * @param faultSetCount the finding's minimal sets for its own seed and request, run or predicted
+ * @param affectedRequestCount the sampled requests that some minimal set of this finding fails, under any seed
+ * @param requestShare {@code affectedRequestCount} as a fraction of the sampled requests
+ * @param evidenceDigest the digest, in hexadecimal, that a replay must reproduce
+ * @param replay a shell command that runs the experiment again
+ */
+public record FindingRecord(
+        String id,
+        Outcome kind,
+        String reason,
+        Cause cause,
+        FaultSet faults,
+        long seed,
+        Request request,
+        int requestIndex,
+        long faultSetCount,
+        int affectedRequestCount,
+        double requestShare,
+        String evidenceDigest,
+        String replay) {
+    public Experiment toExperiment() {
+        return new Experiment(seed, request, faults);
+    }
+}

@@ -1,0 +1,11 @@
+package org.ldfi.report.store;
+
+/** Why a campaign's search ended. */
+public enum StopReason {
+    COMPLETE,
+    MAX_EXPERIMENTS,
+    MAX_DURATION,
+    CANCELLED,
+    NONDETERMINISTIC,
+    INTERNAL_ERROR
+}

@@ -1,0 +1,61 @@
+package org.ldfi.report.store;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JSON conventions of the output directory: snake_case keys, kebab-case enum values, fault sets as id lists. */
+public final class StoreJson {
+    public static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    // The manifest holds a whole mesh file in one string.
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(Integer.MAX_VALUE)
+                            .build())
+                    .build())
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enumNamingStrategy(EnumNamingStrategies.KEBAB_CASE)
+            .addMixIn(FaultSet.class, FaultSetMixIn.class)
+            .addMixIn(Request.class, RequestMixIn.class)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .build();
+
+    private StoreJson() {}
+
+    /** Returns the label that the files use for {@code value}, such as {@code bugs-found}. */
+    public static String toLabel(Enum<?> value) {
+        return MAPPER.convertValue(value, String.class);
+    }
+
+    /** Formats an evidence digest as the files hold it: JSON numbers do not keep 64 bits in every reader. */
+    public static String formatDigest(long digest) {
+        return HexFormat.of().toHexDigits(digest);
+    }
+
+    abstract static class FaultSetMixIn {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static FaultSet parse(Collection<String> ids) {
+            return FaultSet.parse(ids);
+        }
+
+        @JsonValue
+        abstract List<String> getIds();
+    }
+
+    record RequestMixIn(@JsonValue Map<String, String> attributes) {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        RequestMixIn {}
+    }
+}

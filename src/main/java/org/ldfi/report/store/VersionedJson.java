@@ -1,0 +1,102 @@
+package org.ldfi.report.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.ldfi.model.InputException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.util.DefaultIndenter;
+import tools.jackson.core.util.DefaultPrettyPrinter;
+import tools.jackson.core.util.Separators;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.node.ObjectNode;
+
+/** JSON documents that start with {@code format_version}, and JSON Lines files whose first line holds it. */
+final class VersionedJson {
+    static final int FORMAT_VERSION = 1;
+
+    private static final String VERSION_KEY = "format_version";
+
+    private VersionedJson() {}
+
+    static void writeDocument(Path file, Object value) {
+        ObjectNode document = createHeader().setAll(StoreJson.MAPPER.<ObjectNode>valueToTree(value));
+        DefaultPrettyPrinter printer = new DefaultPrettyPrinter(Separators.createDefaultInstance()
+                .withObjectNameValueSpacing(Separators.Spacing.AFTER)
+                .withArrayEmptySeparator("")
+                .withObjectEmptySeparator(""));
+        printer.indentArraysWith(DefaultIndenter.SYSTEM_LINEFEED_INSTANCE);
+        AtomicFiles.write(file, output -> {
+            StoreJson.MAPPER.writer().with(printer).writeValue(output, document);
+            output.write('\n');
+        });
+    }
+
+    static <T> T readDocument(Path file, Class<T> type) {
+        try {
+            JsonNode document = StoreJson.MAPPER.readTree(Files.readAllBytes(file));
+            checkVersion(file, document.path(VERSION_KEY).asInt(0));
+            return StoreJson.MAPPER.treeToValue(document, type);
+        } catch (IOException | JacksonException e) {
+            throw createReadError(file, e);
+        }
+    }
+
+    static void writeLines(Path file, Stream<?> values) {
+        AtomicFiles.write(file, output -> {
+            try (JsonGenerator generator = StoreJson.MAPPER
+                    .writer()
+                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                    .withRootValueSeparator("\n")
+                    .createGenerator(output)) {
+                generator.writeTree(createHeader());
+                values.forEachOrdered(generator::writePOJO);
+            }
+            output.write('\n');
+        });
+    }
+
+    static <T> void readLines(Path file, Class<T> type, Consumer<T> consumer) {
+        ObjectReader reader = StoreJson.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+        ObjectReader lineReader = reader.forType(type);
+        try (JsonParser parser = reader.createParser(Files.newInputStream(file))) {
+            JsonNode header = reader.readTree(parser);
+            checkVersion(file, header == null ? 0 : header.path(VERSION_KEY).asInt(0));
+            while (parser.nextToken() != null) {
+                consumer.accept(lineReader.readValue(parser));
+            }
+        } catch (IOException | JacksonException e) {
+            throw createReadError(file, e);
+        }
+    }
+
+    static void checkVersion(Path file, int version) {
+        if (version != FORMAT_VERSION) {
+            throw new InputException(
+                    file + ": unsupported format_version " + version + "; this release reads " + FORMAT_VERSION);
+        }
+    }
+
+    static InputException createReadError(Path file, Exception cause) {
+        if (cause instanceof JacksonException malformed) {
+            int line = malformed.getLocation() == null
+                    ? 0
+                    : malformed.getLocation().getLineNr();
+            return new InputException(
+                    file + (line > 0 ? ":" + line : "") + ": the file is damaged: " + malformed.getOriginalMessage(),
+                    cause);
+        }
+        return new InputException(file + ": cannot read the file: " + cause, cause);
+    }
+
+    private static ObjectNode createHeader() {
+        return StoreJson.MAPPER.createObjectNode().put(VERSION_KEY, FORMAT_VERSION);
+    }
+}
