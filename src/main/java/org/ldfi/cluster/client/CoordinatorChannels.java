@@ -1,0 +1,65 @@
+package org.ldfi.cluster.client;
+
+import io.grpc.ManagedChannel;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.ldfi.campaign.UnavailableException;
+import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.proto.DiscoveryGrpc;
+import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.NodeStateRequest;
+import org.ldfi.cluster.rpc.Rpc;
+import org.ldfi.cluster.rpc.Transport;
+import org.ldfi.cluster.tls.Credentials;
+
+/** One channel to each of some coordinators. */
+public final class CoordinatorChannels implements AutoCloseable {
+    private final Map<String, ManagedChannel> channels = new LinkedHashMap<>();
+
+    public CoordinatorChannels(Collection<CoordinatorAddress> addresses, Credentials credentials) {
+        addresses.forEach(address -> channels.put(address.name(), Transport.openChannel(address, credentials)));
+    }
+
+    public Set<String> getNames() {
+        return channels.keySet();
+    }
+
+    public ManagedChannel getChannel(String name) {
+        return Objects.requireNonNull(channels.get(name), name);
+    }
+
+    public CompletableFuture<NodeState> fetchState(String name, NodeStateRequest request, Duration timeout) {
+        ManagedChannel channel = getChannel(name);
+        // gRPC's own backoff between connection attempts grows to two minutes.
+        channel.resetConnectBackoff();
+        return Rpc.call(channel, DiscoveryGrpc.getGetNodeStateMethod(), request, timeout)
+                .thenApply(state -> {
+                    if (!state.getName().equals(name)) {
+                        throw new UnavailableException("the address of " + name + " reaches " + state.getName());
+                    }
+                    return state;
+                });
+    }
+
+    /** Returns the states of the coordinators that answer within {@code timeout}. The future does not fail. */
+    public CompletableFuture<List<NodeState>> fetchStates(NodeStateRequest request, Duration timeout) {
+        List<CompletableFuture<Optional<NodeState>>> replies = getNames().stream()
+                .map(name -> fetchState(name, request, timeout).handle((state, failure) -> Optional.ofNullable(state)))
+                .toList();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+                .thenApply(unused ->
+                        replies.stream().flatMap(reply -> reply.join().stream()).toList());
+    }
+
+    @Override
+    public void close() {
+        channels.values().forEach(ManagedChannel::shutdownNow);
+    }
+}

@@ -1,0 +1,190 @@
+package org.ldfi.cluster.client;
+
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.NotLeaderException;
+import org.ldfi.campaign.UnavailableException;
+import org.ldfi.cluster.proto.DiscoveryGrpc;
+import org.ldfi.cluster.proto.Leadership;
+import org.ldfi.cluster.proto.WatchRequest;
+import org.ldfi.cluster.rpc.Rpc;
+import org.ldfi.model.InputException;
+
+/**
+ * Sends each call to the leader, once. It keeps a stream open to every coordinator, on which a new leader announces
+ * itself, so failover needs neither a timeout on the old leader nor a new TLS handshake.
+ *
+ * <p>It serves one epoch. Campaign and task ids may mean something else after a recovery, so calls fail from then on.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class LeaderChannel implements AutoCloseable {
+    private static final long LEADER_TIMEOUT_MS = 2000;
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+    private static final Executor RECONNECT_EXECUTOR =
+            CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Runnable::run);
+    private static final Comparator<Leadership> LEADERSHIP_ORDER =
+            Comparator.comparingLong(Leadership::getEpochNumber).thenComparingLong(Leadership::getTerm);
+
+    private final CoordinatorChannels channels;
+    private final CompletableFuture<Void> epochChange = new CompletableFuture<>();
+    private final Map<String, Leadership> claims = new HashMap<>();
+    private final Map<String, String> connectionErrors = new ConcurrentHashMap<>();
+    private CompletableFuture<Leader> nextLeader = new CompletableFuture<>();
+    private @Nullable Leader leader;
+    private long epochNumber;
+
+    private record Leader(Leadership claim, Channel channel, Set<CompletableFuture<?>> pendingReplies) {}
+
+    LeaderChannel(CoordinatorChannels channels) {
+        this.channels = channels;
+        channels.getNames().forEach(this::watchLeadership);
+    }
+
+    CompletableFuture<Void> getEpochChange() {
+        return epochChange;
+    }
+
+    <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        findLeader().whenComplete((found, failure) -> {
+            if (epochChange.isDone()) {
+                reply.completeExceptionally(new InputException("the cluster was recovered or restored, so campaign ids"
+                        + " may have changed; list the campaigns or submit again"));
+            } else if (failure != null) {
+                reply.completeExceptionally(new UnavailableException(describeMissingLeader()));
+            } else if (!reply.isDone()) {
+                send(found, method, request, reply);
+            }
+        });
+        return reply;
+    }
+
+    private static <Q, R> void send(Leader to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
+        to.pendingReplies().add(reply);
+        CompletableFuture<R> call = Rpc.call(to.channel(), method, request, CALL_TIMEOUT);
+        call.whenComplete((value, failure) -> {
+            if (failure == null) {
+                reply.complete(value);
+            } else {
+                reply.completeExceptionally(failure);
+            }
+        });
+        reply.whenComplete((value, failure) -> {
+            to.pendingReplies().remove(reply);
+            if (failure != null) {
+                call.cancel(false);
+            }
+        });
+    }
+
+    private synchronized CompletableFuture<Leader> findLeader() {
+        if (leader != null) {
+            return CompletableFuture.completedFuture(leader);
+        }
+        if (nextLeader.isDone()) {
+            nextLeader = new CompletableFuture<>();
+        }
+        return nextLeader.orTimeout(LEADER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private String describeMissingLeader() {
+        return connectionErrors.size() == channels.getNames().size()
+                ? "no coordinator is reachable: " + connectionErrors
+                : "no coordinator leads; see 'ldfi cluster status'";
+    }
+
+    private void watchLeadership(String name) {
+        ManagedChannel channel = channels.getChannel(name);
+        if (channel.isShutdown()) {
+            return;
+        }
+        channel.resetConnectBackoff();
+        DiscoveryGrpc.newStub(channel).watchLeadership(WatchRequest.getDefaultInstance(), new StreamObserver<>() {
+            @Override
+            public void onNext(Leadership claim) {
+                connectionErrors.remove(name);
+                updateClaim(name, claim);
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                connectionErrors.put(
+                        name,
+                        Objects.requireNonNullElse(failure.getCause(), failure).toString());
+                onCompleted();
+            }
+
+            @Override
+            public void onCompleted() {
+                updateClaim(name, Leadership.getDefaultInstance());
+                RECONNECT_EXECUTOR.execute(() -> watchLeadership(name));
+            }
+        });
+    }
+
+    private void updateClaim(String name, Leadership claim) {
+        Leader previous;
+        Leader current;
+        CompletableFuture<Leader> waiting;
+        boolean isOtherEpoch;
+        synchronized (this) {
+            claims.put(name, claim);
+            previous = leader;
+            current = selectLeader();
+            leader = current;
+            waiting = nextLeader;
+            isOtherEpoch = current != null && current.claim().getEpochNumber() != epochNumber;
+        }
+        if (isOtherEpoch) {
+            epochChange.complete(null);
+        }
+        if (previous != null && !previous.equals(current)) {
+            previous.pendingReplies().forEach(reply -> reply.completeExceptionally(new NotLeaderException()));
+        }
+        if (current != null) {
+            waiting.complete(current);
+        }
+    }
+
+    private @Nullable Leader selectLeader() {
+        Map.Entry<String, Leadership> latest = claims.entrySet().stream()
+                .filter(entry -> entry.getValue().getTerm() > 0)
+                .max(Map.Entry.comparingByValue(LEADERSHIP_ORDER))
+                .orElse(null);
+        if (latest == null) {
+            return null;
+        }
+        if (leader != null && leader.claim().equals(latest.getValue())) {
+            return leader;
+        }
+        if (epochNumber == 0) {
+            epochNumber = latest.getValue().getEpochNumber();
+        }
+        Metadata headers = new Metadata();
+        headers.put(Rpc.EPOCH_HEADER, Long.toString(epochNumber));
+        Channel channel = ClientInterceptors.intercept(
+                channels.getChannel(latest.getKey()), MetadataUtils.newAttachHeadersInterceptor(headers));
+        return new Leader(latest.getValue(), channel, ConcurrentHashMap.newKeySet());
+    }
+
+    @Override
+    public void close() {
+        channels.close();
+    }
+}

@@ -1,0 +1,54 @@
+package org.ldfi.cluster.client;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.ldfi.campaign.ClientService;
+import org.ldfi.campaign.WorkerService;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.tls.Role;
+
+/**
+ * A connection to the cluster of a cluster directory. A call is attempted once, on the current leader, and fails with
+ * {@link org.ldfi.campaign.UnavailableException} if there is none within two seconds.
+ */
+public final class RemoteCluster implements AutoCloseable {
+    private final CoordinatorChannels channels;
+    private final LeaderChannel leaderChannel;
+
+    private RemoteCluster(CoordinatorChannels channels) {
+        this.channels = channels;
+        this.leaderChannel = new LeaderChannel(channels);
+    }
+
+    /** Connects in the background, with the client role. */
+    public static RemoteCluster connect(Path directory) {
+        return connect(new ClusterDirectory(directory), Role.CLIENT);
+    }
+
+    public static RemoteCluster connect(ClusterDirectory directory, Role role) {
+        return new RemoteCluster(
+                new CoordinatorChannels(directory.readConfig().coordinators(), directory.loadCredentials(role)));
+    }
+
+    public ClientService getClient() {
+        return new RemoteClientService(leaderChannel);
+    }
+
+    public WorkerService getWorkerService() {
+        return new RemoteWorkerService(leaderChannel);
+    }
+
+    public CoordinatorChannels getChannels() {
+        return channels;
+    }
+
+    /** Completes when a leader of another epoch appears. Calls on this connection fail from then on. */
+    public CompletableFuture<Void> getEpochChange() {
+        return leaderChannel.getEpochChange();
+    }
+
+    @Override
+    public void close() {
+        leaderChannel.close();
+    }
+}

@@ -1,0 +1,2 @@
+/** The client side of the coordinators' services, which follows the leader. */
+package org.ldfi.cluster.client;

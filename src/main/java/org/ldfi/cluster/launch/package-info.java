@@ -1,0 +1,2 @@
+/** Starts, inspects and stops the nodes of a cluster directory. */
+package org.ldfi.cluster.launch;

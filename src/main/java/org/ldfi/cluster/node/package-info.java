@@ -1,0 +1,2 @@
+/** The coordinator and worker processes. */
+package org.ldfi.cluster.node;

@@ -1,0 +1,118 @@
+package org.ldfi.cluster.rpc;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.ldfi.campaign.UnavailableException;
+import org.ldfi.model.InputException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects unary gRPC calls to futures, and maps failures between the two sides. */
+public final class Rpc {
+    /** The header that names the epoch in which the caller learned its campaign and task ids. */
+    public static final Metadata.Key<String> EPOCH_HEADER =
+            Metadata.Key.of("ldfi-epoch", Metadata.ASCII_STRING_MARSHALLER);
+
+    /** Keeps a status within gRPC's limit of 8 KiB for trailers, even if every character is percent-encoded. */
+    private static final int MAX_DESCRIPTION_LENGTH = 800;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
+
+    private Rpc() {}
+
+    /** Starts a call. Completing or cancelling the returned future cancels the call. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public static <Q, R> CompletableFuture<R> call(
+            Channel channel, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        ClientCalls.asyncUnaryCall(call, request, new StreamObserver<>() {
+            @Override
+            public void onNext(R value) {
+                reply.complete(value);
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                reply.completeExceptionally(toException(failure));
+            }
+
+            @Override
+            public void onCompleted() {}
+        });
+        reply.whenComplete((value, failure) -> {
+            if (failure != null) {
+                call.cancel("the caller no longer waits", null);
+            }
+        });
+        return reply;
+    }
+
+    /** Sends the outcome of {@code reply} to {@code observer}. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public static <R> void respond(StreamObserver<R> observer, CompletableFuture<R> reply) {
+        // Without a handler, onNext throws after the caller has cancelled.
+        ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> {});
+        reply.whenComplete((value, failure) -> {
+            if (failure == null) {
+                observer.onNext(value);
+                observer.onCompleted();
+            } else {
+                observer.onError(toStatus(failure).asException());
+            }
+        });
+    }
+
+    /** Returns the exception that a caller sees for the gRPC error {@code failure}. */
+    public static RuntimeException toException(Throwable failure) {
+        Status status = Status.fromThrowable(failure);
+        String description = String.valueOf(status.getDescription());
+        return switch (status.getCode()) {
+            case INVALID_ARGUMENT, PERMISSION_DENIED, RESOURCE_EXHAUSTED -> new InputException(description, failure);
+            case UNIMPLEMENTED -> new InputException("the coordinator runs another version: " + description, failure);
+            case FAILED_PRECONDITION -> new IllegalStateException("coordinator: " + description, failure);
+            default -> new UnavailableException(status.getCode() + ": " + description, failure);
+        };
+    }
+
+    public static Status toStatus(Throwable failure) {
+        Throwable cause = unwrap(failure);
+        Status status;
+        if (cause instanceof InputException) {
+            status = Status.INVALID_ARGUMENT;
+        } else if (cause instanceof UnavailableException || cause instanceof CancellationException) {
+            status = Status.UNAVAILABLE;
+        } else {
+            // gRPC itself reports some connection failures as INTERNAL or UNKNOWN, so callers repeat those.
+            LOGGER.error("internal error in a call", cause);
+            status = Status.FAILED_PRECONDITION;
+        }
+        String message = cause.getMessage() == null ? cause.toString() : cause.getMessage();
+        return status.withDescription(message.substring(0, Math.min(message.length(), MAX_DESCRIPTION_LENGTH)));
+    }
+
+    /** Returns the cause of a {@link CompletionException}, or {@code failure} itself. */
+    public static Throwable unwrap(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    /** Waits for {@code future} and throws its failure unwrapped. */
+    public static <R> R await(CompletableFuture<R> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}
