@@ -2,7 +2,10 @@ package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.ldfi.lineage.CheckedEvidence;
+import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.TraceNode;
 
 /** The worker's half of a search. It is thread-safe, so that the worker threads of a process share one lineage. */
 public final class SearchWorker {
@@ -37,12 +40,17 @@ public final class SearchWorker {
 
     /** Checks the target's answer to {@code task} and reduces it to a result. */
     public TaskResult.Ran reduceEvidence(Task.Run task, Evidence evidence, long elapsedMs) {
-        throw new UnsupportedOperationException("the evidence checks are not implemented yet");
+        requireVersion(task.lineageVersion());
+        CheckedEvidence checked = EvidenceChecker.checkEvidence(task.experiment(), evidence);
+        TraceNode root = checked.getCompleteRoot();
+        ByteString observation =
+                root == null ? ByteString.EMPTY : strategy.reduceTrace(task.experiment(), evidence, root);
+        return new TaskResult.Ran(task.id(), checked.judgement(), observation, elapsedMs);
     }
 
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */
     public static TaskResult.Ran reduceTargetFailure(long taskId, String message, long elapsedMs) {
-        throw new UnsupportedOperationException("the evidence checks are not implemented yet");
+        return new TaskResult.Ran(taskId, EvidenceChecker.judgeTargetFailure(message), ByteString.EMPTY, elapsedMs);
     }
 
     public TaskResult.Solved solveJob(Task.Solve task) {

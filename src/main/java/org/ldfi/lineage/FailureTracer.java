@@ -1,0 +1,178 @@
+package org.ldfi.lineage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Results;
+import org.ldfi.model.SpanKind;
+import org.ldfi.model.TraceNode;
+
+/**
+ * Follows a failing result down to its origin. A wrong guess about an unknown result only changes how sets are grouped,
+ * never which sets fail. journal/cause-grouping.md has the alternatives.
+ */
+final class FailureTracer {
+    private static final Set<String> NORMAL_RESULTS = Set.of(Results.OK, Results.PASS, Results.TRUE, Results.FALSE);
+    /** Results that a caller does not handle as failures, but that can fail a run. */
+    private static final Set<String> IMPAIRED_RESULTS = Set.of("degraded", "invalid");
+
+    private final List<TraceNode> path = new ArrayList<>();
+    private TraceNode node;
+    private String service = "";
+    private String step;
+
+    FailureTracer(TraceNode root) {
+        node = root;
+        step = root.getName();
+        path.add(root);
+    }
+
+    FailurePath tracePath() {
+        Cause cause = leaveRoot();
+        while (cause == null) {
+            cause = followResult();
+        }
+        return new FailurePath(List.copyOf(path), cause);
+    }
+
+    /** Descends one level from the root, or returns the cause if it is a final check or the root itself. */
+    private @Nullable Cause leaveRoot() {
+        List<TraceNode> children = node.getChildren();
+        String result = node.getResult();
+        TraceNode check = findLast(children, child -> isFinalTest(child) && containsCounterKey(result, child));
+        if (check == null) {
+            TraceNode source = findFailedChild(children);
+            if (source == null) {
+                source = findFirst(children, child -> IMPAIRED_RESULTS.contains(child.getResult()));
+            }
+            if (source != null) {
+                return enterChild(source);
+            }
+            check = findLast(children, FailureTracer::isFinalTest);
+        }
+        if (check != null && check.getKind() instanceof SpanKind.CounterTest test) {
+            path.add(check);
+            String relation = check.getResult().equals(Results.TRUE) ? "final count at least " : "final count below ";
+            return createCause(test.key(), relation + test.atLeast());
+        }
+        return createCause(step, result);
+    }
+
+    /** Descends one level, or returns the cause if the result of the current node originates in it. */
+    private @Nullable Cause followResult() {
+        List<TraceNode> children = node.getChildren();
+        String result = node.getResult();
+        if (node.getKind() instanceof SpanKind.Rpc rpc) {
+            if (children.isEmpty()
+                    || (isFailure(result) && !isFailure(children.get(0).getResult()))) {
+                return createCause(SpanNames.getCallName(node.getName()), "no attempt succeeded");
+            }
+            service = SpanNames.getServiceName(rpc.instance());
+            step = children.get(0).getName();
+            return enterChild(children.get(0));
+        }
+        if (node.getKind() instanceof SpanKind.Deadline
+                && result.equals(Results.TIMEOUT)
+                && (children.isEmpty() || children.get(0).getEndMs() > node.getEndMs())) {
+            return createCause(step, "deadline exceeded");
+        }
+        TraceNode source = isFailure(result)
+                ? findFailedChild(children)
+                : findFirst(children, child -> child.getResult().equals(result));
+        boolean isUnanswered =
+                source == null || (source.getKind() instanceof SpanKind.Rpc && !hasFailedHandler(source));
+        if (isFailure(result) && isUnanswered && !children.isEmpty()) {
+            // A retry budget or circuit breaker ended the call. All the calls that share its counter have one cause.
+            TraceNode last = children.get(children.size() - 1);
+            if (last.getKind() instanceof SpanKind.CounterTest test
+                    && last.getResult().equals(Results.TRUE)) {
+                path.add(last);
+                return createCause(test.key(), "counter limit reached");
+            }
+        }
+        return source != null ? enterChild(source) : createCause(step, "returned " + result);
+    }
+
+    private @Nullable Cause enterChild(TraceNode child) {
+        node = child;
+        path.add(child);
+        if (child.getKind() instanceof SpanKind.Internal && !SpanNames.isGeneratedName(child.getName())) {
+            step = child.getName();
+        }
+        return null;
+    }
+
+    private Cause createCause(String subject, String mechanism) {
+        return new Cause(Outcome.VIOLATION, service, subject, mechanism);
+    }
+
+    /**
+     * Returns the first unrecovered failure of the last stage that has one. Among the attempts of one call it prefers the
+     * first whose handler failed, because later attempts fail through the state and time that the first one used up.
+     */
+    private static @Nullable TraceNode findFailedChild(List<TraceNode> children) {
+        Predicate<TraceNode> isUnrecovered = child -> isFailure(child.getResult())
+                && findFirst(children, other -> isSameCall(child, other) && !isFailure(other.getResult())) == null;
+        TraceNode last = findLast(children, isUnrecovered);
+        if (last == null) {
+            return null;
+        }
+        TraceNode first =
+                findFirst(children, child -> child.getStage() == last.getStage() && isUnrecovered.test(child));
+        TraceNode failure = first == null ? last : first;
+        TraceNode attempt = findFirst(children, child -> isSameCall(failure, child) && hasFailedHandler(child));
+        return attempt == null ? failure : attempt;
+    }
+
+    private static boolean isSameCall(TraceNode left, TraceNode right) {
+        return left.getKind() instanceof SpanKind.Rpc
+                && right.getKind() instanceof SpanKind.Rpc
+                && SpanNames.getCallName(left.getName()).equals(SpanNames.getCallName(right.getName()));
+    }
+
+    private static boolean hasFailedHandler(TraceNode rpc) {
+        List<TraceNode> children = rpc.getChildren();
+        return !children.isEmpty() && isFailure(children.get(0).getResult());
+    }
+
+    /** Every result is a failure, except the mesh format's successes and HTTP status codes below 400. */
+    private static boolean isFailure(String result) {
+        boolean isSuccessStatus = result.length() == 3
+                && result.charAt(0) >= '1'
+                && result.charAt(0) <= '3'
+                && Character.isDigit(result.charAt(1))
+                && Character.isDigit(result.charAt(2));
+        return !isSuccessStatus && !NORMAL_RESULTS.contains(result) && !IMPAIRED_RESULTS.contains(result);
+    }
+
+    private static boolean isFinalTest(TraceNode node) {
+        return node.getKind() instanceof SpanKind.CounterTest test && test.isFinal();
+    }
+
+    private static boolean containsCounterKey(String rootResult, TraceNode node) {
+        return node.getKind() instanceof SpanKind.CounterTest test
+                && (" " + rootResult + " ").contains(" " + test.key() + " ");
+    }
+
+    private static @Nullable TraceNode findFirst(List<TraceNode> nodes, Predicate<TraceNode> predicate) {
+        for (TraceNode candidate : nodes) {
+            if (predicate.test(candidate)) {
+                return candidate;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable TraceNode findLast(List<TraceNode> nodes, Predicate<TraceNode> predicate) {
+        for (int index = nodes.size() - 1; index >= 0; index--) {
+            if (predicate.test(nodes.get(index))) {
+                return nodes.get(index);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,173 @@
+package org.ldfi.lineage;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+
+/** Links a run's spans into a tree, checks each and sums their digest, in one pass without recursion. */
+final class SpanTree {
+    /** The first failed check in breadth-first order, which does not depend on span order or ids. */
+    record Problem(String description, @Nullable SpanNode node) {}
+
+    private final SpanNode[] nodes;
+    private final SpanChecks checks;
+    private @Nullable SpanNode root;
+    private @Nullable Problem problem;
+    private long digest;
+
+    SpanTree(Experiment experiment, Evidence evidence) {
+        List<Span> spans = evidence.spans();
+        RpcScope clientScope = RpcScope.createClientScope(experiment.faults().faults());
+        checks = new SpanChecks(experiment, evidence);
+        nodes = new SpanNode[spans.size()];
+        for (int index = 0; index < nodes.length; index++) {
+            nodes[index] = new SpanNode(spans.get(index), clientScope);
+        }
+        root = linkNodes();
+        if (root != null) {
+            checkTree(root);
+        }
+        if (problem != null) {
+            // Positions are undefined in a damaged tree.
+            digest = 0;
+            for (Span span : spans) {
+                digest += EvidenceDigest.hashSpan(EvidenceDigest.hashPosition(0, span), span);
+            }
+        }
+        digest += EvidenceDigest.hashHeader(evidence);
+    }
+
+    @Nullable
+    SpanNode getRoot() {
+        return root;
+    }
+
+    @Nullable
+    Problem getProblem() {
+        return problem;
+    }
+
+    long getDigest() {
+        return digest;
+    }
+
+    private @Nullable SpanNode linkNodes() {
+        Long2IntOpenHashMap indexesById = hasSequentialIds() ? null : indexIds();
+        if (indexesById != null && indexesById.size() < nodes.length) {
+            recordProblem("two spans with the same id", null);
+            return null;
+        }
+        SpanNode foundRoot = null;
+        int rootCount = 0;
+        for (SpanNode node : nodes) {
+            long parent = node.span.parent();
+            if (parent == Span.NO_PARENT) {
+                foundRoot = node;
+                rootCount++;
+            } else {
+                long parentIndex = indexesById == null ? parent : indexesById.getOrDefault(parent, -1);
+                if (parentIndex >= 0 && parentIndex < nodes.length) {
+                    nodes[(int) parentIndex].addChild(node);
+                }
+            }
+        }
+        if (rootCount != 1) {
+            recordProblem(rootCount == 0 ? "no root span" : "more than one root span", null);
+            return null;
+        }
+        return foundRoot;
+    }
+
+    private boolean hasSequentialIds() {
+        for (int index = 0; index < nodes.length; index++) {
+            if (nodes[index].span.id() != index) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Long2IntOpenHashMap indexIds() {
+        Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap(nodes.length);
+        for (int index = 0; index < nodes.length; index++) {
+            indexesById.put(nodes[index].span.id(), index);
+        }
+        return indexesById;
+    }
+
+    private void checkTree(SpanNode treeRoot) {
+        if (!(treeRoot.getKind() instanceof SpanKind.Internal)) {
+            recordProblem("a root span that is not internal", treeRoot);
+        }
+        NameTable names = new NameTable(nodes.length);
+        SpanNode[] queue = new SpanNode[nodes.length];
+        queue[0] = treeRoot;
+        treeRoot.positionHash = EvidenceDigest.hashPosition(0, treeRoot.span);
+        int queueSize = 1;
+        for (int head = 0; head < queueSize; head++) {
+            SpanNode node = queue[head];
+            digest += EvidenceDigest.hashSpan(node.positionHash, node.span);
+            if (node.getKind() instanceof SpanKind.Rpc rpc) {
+                boolean isUnique = names.addName(node.scope, node.scope.getPathHash(), node.getName());
+                node.scope = node.scope.enterRpc(node.getName(), rpc.instance());
+                if (!isUnique) {
+                    recordProblem("two rpc spans with the same path", node);
+                }
+            }
+            recordProblem(checks.findProblem(node), node);
+            node.sortChildren();
+            int childCount = node.children.size();
+            for (int index = 0; index < childCount; index++) {
+                SpanNode child = node.children.get(index);
+                child.scope = node.scope;
+                child.positionHash = EvidenceDigest.hashPosition(node.positionHash, child.span);
+                queue[queueSize++] = child;
+                if (childCount > 1 && !names.addName(node, head, child.getName())) {
+                    recordProblem("two children with the same name", node);
+                }
+            }
+        }
+        if (queueSize < nodes.length) {
+            recordProblem("a span whose parent is absent or is its descendant", null);
+        }
+    }
+
+    private void recordProblem(@Nullable String description, @Nullable SpanNode node) {
+        if (description != null && problem == null) {
+            problem = new Problem(description, node);
+        }
+    }
+
+    /** A hash set of (owner, name) pairs that allocates nothing for each pair. Owners are compared by identity. */
+    private static final class NameTable {
+        private final Object[] owners;
+        private final String[] names;
+
+        /** Each span adds at most two pairs. */
+        NameTable(int spanCount) {
+            int capacity = HashCommon.nextPowerOfTwo(2 * spanCount + 1);
+            owners = new Object[capacity];
+            names = new String[capacity];
+        }
+
+        /** Adds the pair, and returns whether it is new. */
+        boolean addName(Object owner, int ownerHash, String name) {
+            int mask = owners.length - 1;
+            int slot = HashCommon.mix(HashCommon.mix(ownerHash) + name.hashCode()) & mask;
+            while (owners[slot] != null) {
+                if (owners[slot] == owner && names[slot].equals(name)) {
+                    return false;
+                }
+                slot = (slot + 1) & mask;
+            }
+            owners[slot] = owner;
+            names[slot] = name;
+            return true;
+        }
+    }
+}
