@@ -1,0 +1,33 @@
+package org.ldfi.mesh.emulator;
+
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.service.CompiledMesh;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.InputException;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
+
+/** Runs a mesh in this process. It keeps no state between runs, so any number of threads may share one instance. */
+public final class Emulator implements Target {
+    private final CompiledMesh mesh;
+
+    public Emulator(Mesh mesh) {
+        this.mesh = new CompiledMesh(mesh);
+    }
+
+    @Override
+    public Evidence run(Experiment experiment) throws TargetException {
+        return new VirtualNetwork(mesh, experiment).runToCompletion();
+    }
+
+    /**
+     * Checks a fault that a user typed; {@link #run} ignores a fault that it never reaches.
+     *
+     * @throws InputException if no run of the mesh can reach {@code fault}
+     */
+    public void checkFault(Fault fault) {
+        mesh.checkFault(fault);
+    }
+}

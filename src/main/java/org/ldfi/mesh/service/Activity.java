@@ -1,0 +1,129 @@
+package org.ldfi.mesh.service;
+
+import org.ldfi.mesh.Result;
+import org.ldfi.model.Results;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+
+/** A span in progress. */
+abstract class Activity implements Parent {
+    final Scope scope;
+    final Network network;
+    final int spanId;
+    private final Plan.Header header;
+    private final Parent parent;
+    private final long parentSpanId;
+    private final int stage;
+    private final int childIndex;
+    private final long startMs;
+    private int childCount;
+    private boolean isFinished;
+
+    Activity(Plan.Header header, Parent parent, int stage, int childIndex) {
+        this.header = header;
+        this.parent = parent;
+        this.stage = stage;
+        this.childIndex = childIndex;
+        scope = parent.getScope();
+        network = scope.host().getNetwork();
+        spanId = network.allocateSpanId();
+        parentSpanId = parent.registerChild();
+        startMs = network.getTimeMs();
+    }
+
+    SpanKind getKind() {
+        return SpanKind.Internal.PLAIN;
+    }
+
+    @Override
+    public final Scope getScope() {
+        return scope;
+    }
+
+    @Override
+    public final long registerChild() {
+        childCount++;
+        return spanId;
+    }
+
+    /** Returns the stage of the next child, for an activity that runs one child in each stage. */
+    final int getNextStage() {
+        return childCount;
+    }
+
+    final void startChild(Plan plan, int index) {
+        plan.start(this, getNextStage(), index);
+    }
+
+    /** Ends the span with the mapped result. Only the first call counts, which decides a race with a timer. */
+    final void finish(Result unmappedResult) {
+        Result result = header.resultMap().isEmpty()
+                ? unmappedResult
+                : header.resultMap().getOrDefault(unmappedResult, unmappedResult);
+        finish(result, result.getLabel());
+    }
+
+    final void finish(Result result, String spanResult) {
+        if (isFinished) {
+            return;
+        }
+        long endMs = network.getTimeMs();
+        recordSpan(endMs, spanResult);
+        if (endMs == startMs) {
+            // A direct call would re-enter the parent, and a run of skipped steps would overflow the stack.
+            network.schedule(0, () -> parent.acceptChildResult(childIndex, result));
+        } else {
+            parent.acceptChildResult(childIndex, result);
+        }
+    }
+
+    final void recordSpan(long endMs, String result) {
+        isFinished = true;
+        network.recordSpan(
+                scope.serviceIndex(),
+                new Span(
+                        spanId,
+                        parentSpanId,
+                        header.name(),
+                        startMs,
+                        endMs,
+                        result,
+                        childCount,
+                        stage,
+                        header.group(),
+                        getKind()));
+    }
+
+    final void incrementCounter(String spanName, Counter counter) {
+        network.incrementCounter(counter.index());
+        recordLeaf(spanName, counter.addKind(), network.getTimeMs(), Results.OK);
+    }
+
+    /** Returns whether the counter has reached the test's threshold. */
+    final boolean testCounter(String spanName, Counter.Test test) {
+        boolean isReached = network.getCounter(test.counter().index()) >= test.kind().atLeast();
+        return recordTest(spanName, test.kind(), network.getTimeMs(), isReached);
+    }
+
+    final boolean recordTest(String spanName, SpanKind kind, long timeMs, boolean value) {
+        recordLeaf(spanName, kind, timeMs, value ? Results.TRUE : Results.FALSE);
+        return value;
+    }
+
+    private void recordLeaf(String spanName, SpanKind kind, long timeMs, String result) {
+        int leafStage = getNextStage();
+        network.recordSpan(
+                scope.serviceIndex(),
+                new Span(
+                        network.allocateSpanId(),
+                        registerChild(),
+                        spanName,
+                        timeMs,
+                        timeMs,
+                        result,
+                        0,
+                        leafStage,
+                        null,
+                        kind));
+    }
+}

@@ -1,0 +1,37 @@
+package org.ldfi.mesh.service;
+
+import org.ldfi.mesh.Result;
+import org.ldfi.model.SpanKind;
+
+/** The caller's side of one attempt, which ends with the response or at the timeout. */
+final class Attempt extends Activity {
+    private final RequestMessage request;
+    private final SpanKind.Rpc kind;
+
+    Attempt(Plan.Header header, Parent parent, int stage, int attemptIndex, CallSite site, int replica) {
+        super(header, parent, stage, attemptIndex);
+        request = new RequestMessage(spanId, scope.attemptId(), site, attemptIndex + 1, replica);
+        kind = new SpanKind.Rpc(
+                request.getInstanceName(),
+                site.getCall().getAction().timeoutMs(),
+                scope.host().getMesh().getNetworkLatencyMs(),
+                site.getCallPath());
+    }
+
+    void sendRequest() {
+        registerChild();
+        scope.host().registerAttempt(this);
+        network.schedule(kind.timeoutMs(), () -> finish(Result.TIMEOUT));
+        network.sendRequest(request);
+    }
+
+    @Override
+    SpanKind getKind() {
+        return kind;
+    }
+
+    @Override
+    public void acceptChildResult(int childIndex, Result result) {
+        finish(result);
+    }
+}

@@ -1,0 +1,109 @@
+package org.ldfi.mesh.service;
+
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.mesh.Action;
+import org.ldfi.mesh.Result;
+
+/** The body of a {@code call} step: its attempts, retry budget and circuit breaker. */
+final class CallPlan extends Plan {
+    private final String stepName;
+    private final Action.Call action;
+    private final int callIndex;
+    private final int retryMask;
+    private final Counter.@Nullable Test budget;
+    private final Counter.@Nullable Test breaker;
+    private final Header[] attemptHeaders;
+    private final String[] budgetTestNames;
+    private final String[] budgetAddNames;
+    private final String[] breakerAddNames;
+
+    /** {@code callIndex} is the index of this call among all calls of its endpoint. */
+    CallPlan(Header header, String stepName, Action.Call action, int callIndex, Function<String, Counter> counters) {
+        super(header);
+        this.stepName = stepName;
+        this.action = action;
+        this.callIndex = callIndex;
+        retryMask = toMask(action.retryOn());
+        budget = createTest(action.retryBudget(), counters);
+        breaker = createTest(action.circuitBreaker(), counters);
+        attemptHeaders = IntStream.rangeClosed(1, action.attempts())
+                .mapToObj(number -> Header.of(stepName + "@" + number))
+                .toArray(Header[]::new);
+        budgetTestNames = createNames("budget", budget);
+        budgetAddNames = createNames("budget-add", budget);
+        breakerAddNames = createNames("breaker-add", breaker);
+    }
+
+    private static Counter.@Nullable Test createTest(
+            Action.@Nullable CounterLimit limit, Function<String, Counter> counters) {
+        return limit == null ? null : counters.apply(limit.counter()).createTest(limit.limit(), false);
+    }
+
+    private String[] createNames(String prefix, Counter.@Nullable Test test) {
+        return IntStream.rangeClosed(1, test == null ? 0 : action.attempts())
+                .mapToObj(number -> "(" + prefix + "-" + number + ")")
+                .toArray(String[]::new);
+    }
+
+    String getStepName() {
+        return stepName;
+    }
+
+    Action.Call getAction() {
+        return action;
+    }
+
+    String getAttemptName(int attemptNumber) {
+        return attemptHeaders[attemptNumber - 1].name();
+    }
+
+    @Override
+    void start(Parent parent, int stage, int childIndex) {
+        CallActivity activity = new CallActivity(parent, stage, childIndex);
+        if (breaker != null && activity.testCounter("(breaker)", breaker)) {
+            activity.finish(Result.UNAVAILABLE);
+        } else {
+            activity.startAttempt(0);
+        }
+    }
+
+    private final class CallActivity extends Activity {
+        CallActivity(Parent parent, int stage, int childIndex) {
+            super(header, parent, stage, childIndex);
+        }
+
+        void startAttempt(int attemptIndex) {
+            CallSite site = scope.callSites().get(callIndex);
+            int replica = scope.host().getFirstReplica(site);
+            if (action.failover()) {
+                replica = (replica + attemptIndex) % site.getService().instanceNames().size();
+            }
+            new Attempt(attemptHeaders[attemptIndex], this, getNextStage(), attemptIndex, site, replica).sendRequest();
+        }
+
+        @Override
+        public void acceptChildResult(int attemptIndex, Result result) {
+            if (breaker != null && !result.isSuccess()) {
+                incrementCounter(breakerAddNames[attemptIndex], breaker.counter());
+            }
+            if (attemptIndex + 1 < action.attempts() && contains(retryMask, result)) {
+                network.schedule(action.backoffMs(), () -> startRetry(attemptIndex + 1, result));
+            } else {
+                finish(result);
+            }
+        }
+
+        private void startRetry(int attemptIndex, Result previousResult) {
+            if (budget != null) {
+                if (testCounter(budgetTestNames[attemptIndex], budget)) {
+                    finish(previousResult);
+                    return;
+                }
+                incrementCounter(budgetAddNames[attemptIndex], budget.counter());
+            }
+            startAttempt(attemptIndex);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package org.ldfi.mesh.service;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.Result;
+import org.ldfi.model.Results;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+
+/**
+ * The client of one run, whose span is the root. Its result is {@code pass} or the first of {@code export NAME},
+ * {@code report NAME}, {@code entry RESULT} and {@code counter NAME} that applies.
+ */
+public final class Client {
+    private static final int ENTRY = 0;
+    private static final int TELEMETRY = 1;
+
+    private final ServiceHost host;
+    private final ClientPlan plan;
+    private final Activity root;
+    private Result entryResult = Result.TIMEOUT;
+    private long endMs;
+
+    /**
+     * What the client reports.
+     *
+     * @param failureReason null for a pass
+     * @param lostServices the indexes of the services whose export failed
+     */
+    public record Report(@Nullable String failureReason, boolean isOutcomeLost, BitSet lostServices) {}
+
+    private Client(ServiceHost host) {
+        this.host = host;
+        plan = host.getMesh().getClientPlan();
+        Scope clientScope = new Scope(
+                host, CompiledMesh.CLIENT, RequestMessage.NO_ATTEMPT, host.getMesh().getClientCallSites());
+        root = new Activity(Plan.Header.of("run"), new RemoteParent(clientScope, Span.NO_PARENT), 0, 0) {
+            @Override
+            public void acceptChildResult(int index, Result result) {
+                endMs = network.getTimeMs();
+                if (index == ENTRY) {
+                    entryResult = result;
+                    TelemetryPlan telemetry = plan.telemetry();
+                    if (telemetry != null) {
+                        startChild(telemetry, TELEMETRY);
+                    }
+                }
+            }
+        };
+    }
+
+    /** Starts the entry step. {@code host} must receive the responses to the client's requests. */
+    public static Client start(ServiceHost host) {
+        Client client = new Client(host);
+        client.root.startChild(client.plan.entry(), ENTRY);
+        return client;
+    }
+
+    /**
+     * Ends the root span, after all work of the run has ended.
+     *
+     * @param finalCounters the final value for each counter index
+     */
+    public Report finishRun(IntUnaryOperator finalCounters) {
+        BitSet failedSteps = host.getFailedTelemetrySteps();
+        List<Mesh.Export> exports = host.getMesh().getMesh().telemetry().exports();
+        BitSet lostServices = new BitSet();
+        for (int index = 0; index < exports.size(); index++) {
+            if (failedSteps.get(index)) {
+                exports.get(index).services().forEach(name -> lostServices.set(host.getMesh().getServiceIndex(name)));
+            }
+        }
+        return new Report(recordRoot(failedSteps, finalCounters), failedSteps.get(exports.size()), lostServices);
+    }
+
+    /** Records the final counter tests and the root, and returns the reason for a failure. */
+    private @Nullable String recordRoot(BitSet failedSteps, IntUnaryOperator finalCounters) {
+        TelemetryPlan telemetry = plan.telemetry();
+        if (telemetry != null && !failedSteps.isEmpty()) {
+            String label = telemetry.getResultLabel(failedSteps);
+            root.recordSpan(endMs, label);
+            return label + " failed";
+        }
+        if (!host.getMesh().getMesh().expectation().results().contains(entryResult)) {
+            root.recordSpan(endMs, "entry " + entryResult.getLabel());
+            return "entry result is " + entryResult.getLabel();
+        }
+        for (ClientPlan.CounterCheck check : plan.checks()) {
+            SpanKind.CounterTest kind = check.test().kind();
+            int value = finalCounters.applyAsInt(check.test().counter().index());
+            if (root.recordTest(check.spanName(), kind, endMs, value >= kind.atLeast()) != check.isMinimum()) {
+                root.recordSpan(endMs, "counter " + kind.key());
+                return "counter " + kind.key() + " is " + value + ", expected "
+                        + (check.isMinimum() ? "at least " + kind.atLeast() : "at most " + (kind.atLeast() - 1));
+            }
+        }
+        root.recordSpan(endMs, Results.PASS);
+        return null;
+    }
+}

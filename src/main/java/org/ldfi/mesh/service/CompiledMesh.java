@@ -1,0 +1,147 @@
+package org.ldfi.mesh.service;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.model.Fault;
+import org.ldfi.model.InputException;
+import org.ldfi.model.NearestName;
+import org.ldfi.model.SpanKind;
+
+/** A valid mesh with its plans and its call tree precomputed. Thread-safe; the workers of a process should share it. */
+public final class CompiledMesh {
+    /** The service index of the client. */
+    public static final int CLIENT = -1;
+
+    private static final int MAX_CACHED_SEEDS = 64;
+
+    private final Mesh mesh;
+    private final Map<String, CompiledService> services = new HashMap<>();
+    private final Map<String, Counter> counters = new HashMap<>();
+    private final List<CallSite> callSites = new ArrayList<>();
+    private final Map<Long, int[]> firstReplicasBySeed = new ConcurrentHashMap<>();
+    private final ClientPlan clientPlan;
+    private final List<CallSite> clientCallSites;
+
+    public CompiledMesh(Mesh mesh) {
+        this.mesh = mesh;
+        Map<String, CompiledEndpoint> endpoints = new HashMap<>();
+        for (Mesh.Service service : mesh.services()) {
+            List<String> instanceNames = IntStream.range(0, service.replicas())
+                    .mapToObj(replica -> service.name() + "." + replica)
+                    .toList();
+            CompiledService compiled = new CompiledService(services.size(), service.name(), instanceNames);
+            services.put(service.name(), compiled);
+            for (Mesh.Endpoint endpoint : service.endpoints()) {
+                PlanCompiler compiler = new PlanCompiler(this::internCounter);
+                SequencePlan handler = compiler.compileHandler(endpoint);
+                endpoints.put(
+                        service.name() + "." + endpoint.name(),
+                        new CompiledEndpoint(compiled, handler, compiler.getCalls()));
+            }
+        }
+        clientPlan = ClientPlan.compile(mesh, this::internCounter);
+        clientCallSites = expandCalls("", clientPlan.calls(), endpoints);
+    }
+
+    private Counter internCounter(String name) {
+        return counters.computeIfAbsent(name, key -> new Counter(counters.size(), new SpanKind.CounterAdd(key)));
+    }
+
+    private List<CallSite> expandCalls(String prefix, List<CallPlan> calls, Map<String, CompiledEndpoint> endpoints) {
+        List<CallSite> sites = new ArrayList<>(calls.size());
+        for (CallPlan call : calls) {
+            String callPath = prefix + call.getStepName();
+            CompiledEndpoint endpoint = Objects.requireNonNull(endpoints.get(call.getAction().getTarget()));
+            List<CallSite> children = expandCalls(callPath + "/", endpoint.calls(), endpoints);
+            CallSite site = new CallSite(callSites.size(), callPath, call, endpoint, children);
+            callSites.add(site);
+            sites.add(site);
+        }
+        return sites;
+    }
+
+    public Mesh getMesh() {
+        return mesh;
+    }
+
+    public int getNetworkLatencyMs() {
+        return mesh.networkLatencyMs();
+    }
+
+    public int getCounterCount() {
+        return counters.size();
+    }
+
+    public CallSite getCallSite(int index) {
+        return callSites.get(index);
+    }
+
+    /**
+     * Checks that the mesh has the instance or the attempt path that {@code fault} names.
+     *
+     * @throws InputException if it does not
+     */
+    public void checkFault(Fault fault) {
+        switch (fault.kind()) {
+            case CRASH -> findNamed(fault, "instance", fault.subject(), listInstances());
+            case DROP_REQUEST, DROP_RESPONSE -> findCallSite(fault, fault.subject());
+        }
+    }
+
+    private Map<String, CompiledService> listInstances() {
+        Map<String, CompiledService> instances = new TreeMap<>();
+        services.values().forEach(service -> service.instanceNames().forEach(name -> instances.put(name, service)));
+        return instances;
+    }
+
+    private void findCallSite(Fault fault, String attemptPath) {
+        List<CallSite> sites = clientCallSites;
+        for (String segment : attemptPath.split("/", -1)) {
+            Map<String, CallSite> sitesByAttemptName = new TreeMap<>();
+            for (CallSite site : sites) {
+                for (int number = 1; number <= site.getCall().getAction().attempts(); number++) {
+                    sitesByAttemptName.put(site.getCall().getAttemptName(number), site);
+                }
+            }
+            sites = findNamed(fault, "attempt", segment, sitesByAttemptName).getChildren();
+        }
+    }
+
+    private static <T> T findNamed(Fault fault, String category, String name, Map<String, T> values) {
+        T value = values.get(name);
+        if (value == null) {
+            throw new InputException("unknown fault id '" + fault + "': the mesh has no " + category + " '" + name + "'"
+                    + NearestName.formatHint(name, values.keySet()));
+        }
+        return value;
+    }
+
+    int getServiceIndex(String name) {
+        return Objects.requireNonNull(services.get(name)).index();
+    }
+
+    ClientPlan getClientPlan() {
+        return clientPlan;
+    }
+
+    List<CallSite> getClientCallSites() {
+        return clientCallSites;
+    }
+
+    /** Returns the first replica of each call site. The caller must not modify the array. */
+    int[] getFirstReplicas(long seed) {
+        if (firstReplicasBySeed.size() > MAX_CACHED_SEEDS) {
+            firstReplicasBySeed.clear();
+        }
+        return firstReplicasBySeed.computeIfAbsent(
+                seed,
+                key -> callSites.stream().mapToInt(site -> site.computeFirstReplica(key)).toArray());
+    }
+}

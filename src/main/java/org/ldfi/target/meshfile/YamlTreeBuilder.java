@@ -1,0 +1,166 @@
+package org.ldfi.target.meshfile;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.InputException;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.events.AliasEvent;
+import org.snakeyaml.engine.v2.events.Event;
+import org.snakeyaml.engine.v2.events.NodeEvent;
+import org.snakeyaml.engine.v2.events.ScalarEvent;
+import org.snakeyaml.engine.v2.exceptions.Mark;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.ReaderException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.parser.Parser;
+import org.snakeyaml.engine.v2.parser.ParserImpl;
+import org.snakeyaml.engine.v2.scanner.StreamReader;
+
+/** Builds a {@link YamlNode} tree from parser events, with limits on nesting and on the expansion of aliases. */
+final class YamlTreeBuilder {
+    static final int MAX_NESTING_DEPTH = 100;
+    static final int MAX_EXPANDED_NODES = 4_000_000;
+    private static final String MERGE_KEY = "<<";
+
+    private final Parser parser;
+    private final String sourceName;
+    private final Map<String, YamlNode> anchors = new HashMap<>();
+
+    private YamlTreeBuilder(Parser parser, String sourceName) {
+        this.parser = parser;
+        this.sourceName = sourceName;
+    }
+
+    static YamlNode parse(String text, String sourceName) {
+        // With a smaller buffer, the library's reader takes quadratic time on a long scalar or comment.
+        LoadSettings settings = LoadSettings.builder()
+                .setCodePointLimit(TextFile.MAX_BYTES)
+                .setBufferSize(text.length() + 2)
+                .build();
+        try {
+            return new YamlTreeBuilder(new ParserImpl(settings, new StreamReader(settings, text)), sourceName)
+                    .readDocument();
+        } catch (MarkedYamlEngineException exception) {
+            int line = exception.getProblemMark().map(Mark::getLine).orElse(0) + 1;
+            String context = exception
+                    .getContextMark()
+                    .map(mark -> " (" + exception.getContext() + " on line " + (mark.getLine() + 1) + ")")
+                    .orElse("");
+            throw new InputException(
+                    sourceName + ":" + line + ": malformed YAML: " + exception.getProblem() + context, exception);
+        } catch (ReaderException exception) {
+            int offset = Math.max(0, text.indexOf(exception.getCodePoint()));
+            long line = text.chars().limit(offset).filter(character -> character == '\n').count() + 1;
+            throw new InputException(
+                    "%s:%d: YAML does not allow the character U+%04X; the file must be UTF-8 text"
+                            .formatted(sourceName, line, exception.getCodePoint()),
+                    exception);
+        } catch (YamlEngineException exception) {
+            throw new InputException(sourceName + ": malformed YAML: " + exception.getMessage(), exception);
+        }
+    }
+
+    private YamlNode readDocument() {
+        parser.next();
+        Event start = parser.next();
+        if (start.getEventId() == Event.ID.StreamEnd) {
+            throw new InputException(sourceName + ":1: the file is empty; a mesh needs version, entry and services");
+        }
+        YamlNode root = readNode("the mesh", 0);
+        parser.next();
+        while (parser.next().getEventId() == Event.ID.DocumentStart) {
+            YamlNode extra = readNode("a document", 0);
+            if (!"".equals(extra.text())) {
+                throw extra.createError("a second YAML document starts here; a mesh file holds one");
+            }
+            parser.next();
+        }
+        return root;
+    }
+
+    private YamlNode readNode(String label, int depth) {
+        Event event = parser.next();
+        int line = event.getStartMark().map(Mark::getLine).orElse(0) + 1;
+        String text = event instanceof ScalarEvent scalar ? scalar.getValue() : "";
+        YamlNode leaf = new YamlNode(sourceName, line, label, text, null, null, 1, 0);
+        if (event instanceof AliasEvent alias) {
+            YamlNode anchored = anchors.get(alias.getAlias().getValue());
+            if (anchored == null) {
+                throw leaf.createError("alias *" + alias.getAlias().getValue() + " has no anchor that ends before it");
+            }
+            checkDepth(leaf, depth + anchored.height());
+            return anchored;
+        }
+        checkDepth(leaf, depth);
+        YamlNode node =
+                switch (event.getEventId()) {
+                    case SequenceStart -> readSequence(leaf, depth);
+                    case MappingStart -> readMapping(leaf, depth);
+                    default -> leaf;
+                };
+        ((NodeEvent) event).getAnchor().ifPresent(anchor -> anchors.put(anchor.getValue(), node));
+        return node;
+    }
+
+    private static void checkDepth(YamlNode position, int depth) {
+        if (depth > MAX_NESTING_DEPTH) {
+            throw position.createError("the nesting exceeds the limit of " + MAX_NESTING_DEPTH + " levels");
+        }
+    }
+
+    private YamlNode readSequence(YamlNode position, int depth) {
+        List<YamlNode> items = new ArrayList<>();
+        String itemLabel = "an item of " + position.label();
+        while (!parser.checkEvent(Event.ID.SequenceEnd)) {
+            items.add(readNode(itemLabel, depth + 1));
+        }
+        parser.next();
+        return createCollection(position, items, null, items);
+    }
+
+    private YamlNode readMapping(YamlNode position, int depth) {
+        Map<String, YamlNode.Entry> entries = new LinkedHashMap<>();
+        List<YamlNode> values = new ArrayList<>();
+        while (!parser.checkEvent(Event.ID.MappingEnd)) {
+            YamlNode key = readNode("a key", depth + 1);
+            YamlNode value = readNode(YamlNode.quote(key.asString()), depth + 1);
+            YamlNode.Entry previous = entries.put(key.asString(), new YamlNode.Entry(key, value));
+            if (previous != null) {
+                throw key.createError("duplicate key " + YamlNode.quote(key.asString()) + ", first used on line "
+                        + previous.key().line());
+            }
+            values.add(value);
+        }
+        parser.next();
+        YamlNode mapping = createCollection(position, null, entries, values);
+        YamlNode.Entry merge = entries.remove(MERGE_KEY);
+        if (merge != null) {
+            for (YamlNode source : merge.value().items() == null ? List.of(merge.value()) : merge.value().asList()) {
+                source.asMapping().forEach(entries::putIfAbsent);
+            }
+        }
+        return mapping;
+    }
+
+    private YamlNode createCollection(
+            YamlNode position,
+            @Nullable List<YamlNode> items,
+            @Nullable Map<String, YamlNode.Entry> entries,
+            List<YamlNode> children) {
+        long size = 1;
+        int height = 0;
+        for (YamlNode child : children) {
+            size += child.expandedSize();
+            height = Math.max(height, child.height() + 1);
+        }
+        if (size > MAX_EXPANDED_NODES) {
+            throw position.createError(
+                    position.label() + " exceeds the limit of " + MAX_EXPANDED_NODES + " values, aliases expanded");
+        }
+        return new YamlNode(sourceName, position.line(), position.label(), null, items, entries, size, height);
+    }
+}
