@@ -18,5 +18,6 @@ public record Expectation(Set<Result> results, List<CounterBound> counters) {
     }
 
     /** Inclusive bounds on a counter's value after all work has ended. */
-    public record CounterBound(String counter, int min, @Nullable Integer max) {}
+    public record CounterBound(
+            String counter, int min, @Nullable Integer max) {}
 }

@@ -2,6 +2,7 @@ package org.ldfi.target;
 
 import java.util.List;
 import java.util.OptionalInt;
+import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 
@@ -19,6 +20,9 @@ public interface TargetFactory extends AutoCloseable {
     default OptionalInt getMaxConcurrency() {
         return OptionalInt.empty();
     }
+
+    /** Throws an {@code InputException} if it is known without a run that {@code fault} is no injection point. */
+    default void checkFault(Fault fault) {}
 
     @Override
     default void close() {}

@@ -2,19 +2,17 @@ package org.ldfi.target;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
+import org.ldfi.mesh.Mesh;
 import org.ldfi.model.InputException;
 import org.ldfi.target.external.ExternalTarget;
 import org.ldfi.target.external.ShellCommand;
+import org.ldfi.target.meshfile.MeshFile;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,7 +30,7 @@ public sealed interface TargetSpec {
      */
     TargetFactory createFactory();
 
-    /** Returns the SHA-256 digest, in hexadecimal, of the mesh text, command or services file. */
+    /** Returns the SHA-256 digest, in hexadecimal, of the mesh's content, command or services file. */
     String computeDigest();
 
     /** Returns the file name or command, for messages and reports. */
@@ -56,18 +54,6 @@ public sealed interface TargetSpec {
         }
     }
 
-    private static String readText(Path file) {
-        try {
-            return Files.readString(file);
-        } catch (NoSuchFileException e) {
-            throw new InputException(file + ": no such file", e);
-        } catch (CharacterCodingException e) {
-            throw new InputException(file + ": the file is not UTF-8 text", e);
-        } catch (IOException e) {
-            throw new InputException(file + ": cannot read the file: " + e.getMessage(), e);
-        }
-    }
-
     private static String computeSha256(String text) {
         try {
             return HexFormat.of()
@@ -80,17 +66,21 @@ public sealed interface TargetSpec {
     /** The text of a mesh file, which runs on the emulator. {@code sourceName} appears in messages. */
     record MeshText(String sourceName, String text) implements TargetSpec {
         public static MeshText read(Path file) {
-            return new MeshText(file.toString(), readText(file));
+            return new MeshText(file.toString(), MeshFile.readText(file));
+        }
+
+        public Mesh parseMesh() {
+            return MeshFile.parse(text, sourceName);
         }
 
         @Override
         public TargetFactory createFactory() {
-            throw new UnsupportedOperationException("the emulator is not connected yet");
+            return new EmulatorFactory(parseMesh());
         }
 
         @Override
         public String computeDigest() {
-            return computeSha256(text);
+            return computeSha256(MeshFile.formatJson(parseMesh()));
         }
 
         @Override

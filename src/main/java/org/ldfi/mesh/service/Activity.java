@@ -101,7 +101,8 @@ abstract class Activity implements Parent {
 
     /** Returns whether the counter has reached the test's threshold. */
     final boolean testCounter(String spanName, Counter.Test test) {
-        boolean isReached = network.getCounter(test.counter().index()) >= test.kind().atLeast();
+        boolean isReached =
+                network.getCounter(test.counter().index()) >= test.kind().atLeast();
         return recordTest(spanName, test.kind(), network.getTimeMs(), isReached);
     }
 

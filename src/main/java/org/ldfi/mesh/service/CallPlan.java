@@ -78,7 +78,8 @@ final class CallPlan extends Plan {
             CallSite site = scope.callSites().get(callIndex);
             int replica = scope.host().getFirstReplica(site);
             if (action.failover()) {
-                replica = (replica + attemptIndex) % site.getService().instanceNames().size();
+                replica = (replica + attemptIndex)
+                        % site.getService().instanceNames().size();
             }
             new Attempt(attemptHeaders[attemptIndex], this, getNextStage(), attemptIndex, site, replica).sendRequest();
         }

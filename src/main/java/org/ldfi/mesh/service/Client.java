@@ -36,7 +36,10 @@ public final class Client {
         this.host = host;
         plan = host.getMesh().getClientPlan();
         Scope clientScope = new Scope(
-                host, CompiledMesh.CLIENT, RequestMessage.NO_ATTEMPT, host.getMesh().getClientCallSites());
+                host,
+                CompiledMesh.CLIENT,
+                RequestMessage.NO_ATTEMPT,
+                host.getMesh().getClientCallSites());
         root = new Activity(Plan.Header.of("run"), new RemoteParent(clientScope, Span.NO_PARENT), 0, 0) {
             @Override
             public void acceptChildResult(int index, Result result) {
@@ -70,7 +73,9 @@ public final class Client {
         BitSet lostServices = new BitSet();
         for (int index = 0; index < exports.size(); index++) {
             if (failedSteps.get(index)) {
-                exports.get(index).services().forEach(name -> lostServices.set(host.getMesh().getServiceIndex(name)));
+                exports.get(index)
+                        .services()
+                        .forEach(name -> lostServices.set(host.getMesh().getServiceIndex(name)));
             }
         }
         return new Report(recordRoot(failedSteps, finalCounters), failedSteps.get(exports.size()), lostServices);

@@ -58,7 +58,8 @@ public final class CompiledMesh {
         List<CallSite> sites = new ArrayList<>(calls.size());
         for (CallPlan call : calls) {
             String callPath = prefix + call.getStepName();
-            CompiledEndpoint endpoint = Objects.requireNonNull(endpoints.get(call.getAction().getTarget()));
+            CompiledEndpoint endpoint =
+                    Objects.requireNonNull(endpoints.get(call.getAction().getTarget()));
             List<CallSite> children = expandCalls(callPath + "/", endpoint.calls(), endpoints);
             CallSite site = new CallSite(callSites.size(), callPath, call, endpoint, children);
             callSites.add(site);
@@ -142,6 +143,8 @@ public final class CompiledMesh {
         }
         return firstReplicasBySeed.computeIfAbsent(
                 seed,
-                key -> callSites.stream().mapToInt(site -> site.computeFirstReplica(key)).toArray());
+                key -> callSites.stream()
+                        .mapToInt(site -> site.computeFirstReplica(key))
+                        .toArray());
     }
 }

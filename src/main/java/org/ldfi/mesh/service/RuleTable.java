@@ -20,10 +20,14 @@ final class RuleTable {
         this.rules = rules;
         childCount = children.size();
         childIndexes = rules.stream()
-                .map(rule -> rule.conditions().keySet().stream().mapToInt(names::indexOf).toArray())
+                .map(rule -> rule.conditions().keySet().stream()
+                        .mapToInt(names::indexOf)
+                        .toArray())
                 .toArray(int[][]::new);
         resultMasks = rules.stream()
-                .map(rule -> rule.conditions().values().stream().mapToInt(Plan::toMask).toArray())
+                .map(rule -> rule.conditions().values().stream()
+                        .mapToInt(Plan::toMask)
+                        .toArray())
                 .toArray(int[][]::new);
     }
 

@@ -88,7 +88,8 @@ final class SpanReader {
 
     private SpanKind buildKind() throws MalformedAnswerException {
         return switch (requireField(kind, "kind")) {
-            case "internal" -> input == null && !opaque ? SpanKind.Internal.PLAIN : new SpanKind.Internal(input, opaque);
+            case "internal" ->
+                input == null && !opaque ? SpanKind.Internal.PLAIN : new SpanKind.Internal(input, opaque);
             case "rpc" ->
                 new SpanKind.Rpc(
                         requireField(instance, "instance"),

@@ -58,7 +58,9 @@ final class CallGraph {
             size = new TreeSize(
                     size.stepCount() + callee.stepCount(),
                     size.callCount() + callCount,
-                    size.pathCharacters() + callee.pathCharacters() + callCount * (call.stepName().length() + 1),
+                    size.pathCharacters()
+                            + callee.pathCharacters()
+                            + callCount * (call.stepName().length() + 1),
                     Math.max(size.depth(), callee.depth() + 1));
             checkLimit(call, size.depth(), MeshLimits.MAX_CALL_DEPTH, "nested calls");
             checkLimit(call, size.stepCount(), MeshLimits.MAX_CALL_TREE_STEPS, "steps, counted for each call path");

@@ -1,10 +1,6 @@
 package org.ldfi.target.meshfile;
 
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import org.ldfi.mesh.Mesh;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
@@ -35,13 +31,8 @@ public final class MeshFile {
         return new Dump(DumpSettings.builder().setWidth(LINE_WIDTH).build()).dumpToString(MeshWriter.toTree(mesh));
     }
 
-    /** Returns {@code sha256:HEX} of the content; comments, layout, anchors and explicit defaults do not change it. */
-    public static String computeDigest(Mesh mesh) {
-        byte[] content = JsonMapper.shared().writeValueAsString(MeshWriter.toTree(mesh)).getBytes(StandardCharsets.UTF_8);
-        try {
-            return "sha256:" + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("every JDK provides SHA-256", exception);
-        }
+    /** Returns compact JSON for a content digest: comments, layout, anchors and explicit defaults do not change it. */
+    public static String formatJson(Mesh mesh) {
+        return JsonMapper.shared().writeValueAsString(MeshWriter.toTree(mesh));
     }
 }

@@ -35,7 +35,8 @@ final class MeshReader {
         entryNode.getValue("call");
         Mesh.Telemetry telemetry = root.readOrDefault(
                 "telemetry", node -> readTelemetry(node, clientReader, serviceNodes.keySet()), Mesh.Telemetry.NONE);
-        List<Mesh.Service> services = serviceNodes.values().stream().map(this::readService).toList();
+        List<Mesh.Service> services =
+                serviceNodes.values().stream().map(this::readService).toList();
         new CallGraph(callersByEndpoint).check(clientReader.getCaller());
         return new Mesh(
                 root.readInteger("network_latency_ms", 1, MeshLimits.MAX_NUMBER, Mesh.DEFAULT_NETWORK_LATENCY_MS),
@@ -50,7 +51,8 @@ final class MeshReader {
         String serviceName = StepReader.readName(service.key());
         service.value().checkKeys("replicas", "endpoints");
         int replicas = readReplicas(service.value());
-        for (YamlNode.Entry endpoint : service.value().getValue("endpoints").asMapping().values()) {
+        for (YamlNode.Entry endpoint :
+                service.value().getValue("endpoints").asMapping().values()) {
             replicasByEndpoint.put(serviceName + "." + StepReader.readName(endpoint.key()), replicas);
         }
     }
@@ -110,7 +112,8 @@ final class MeshReader {
         List<Request> requests = new ArrayList<>();
         for (YamlNode request : node.asList()) {
             Map<String, String> attributes = new HashMap<>();
-            request.asMapping().forEach((key, entry) -> attributes.put(key, entry.value().asString()));
+            request.asMapping()
+                    .forEach((key, entry) -> attributes.put(key, entry.value().asString()));
             requests.add(new Request(attributes));
         }
         if (requests.isEmpty()) {

@@ -76,10 +76,13 @@ final class MeshWriter {
 
     private static Object convertTelemetry(Mesh.Telemetry telemetry) {
         return new MeshWriter()
-                .putList("exports", telemetry.exports(), export -> new MeshWriter()
-                        .put("services", convertList(export.services(), name -> name))
-                        .put("step", convertStep(export.step()))
-                        .entries)
+                .putList(
+                        "exports",
+                        telemetry.exports(),
+                        export -> new MeshWriter()
+                                .put("services", convertList(export.services(), name -> name))
+                                .put("step", convertStep(export.step()))
+                                .entries)
                 .putOptional("report", telemetry.report(), MeshWriter::convertStep)
                 .entries;
     }
@@ -93,17 +96,25 @@ final class MeshWriter {
                     .putList("rules", endpoint.rules(), MeshWriter::convertRule);
             endpoints.put(endpoint.name(), writer.entries);
         }
-        return new MeshWriter().putUnlessDefault("replicas", service.replicas(), 1).put("endpoints", endpoints.entries).entries;
+        return new MeshWriter()
+                .putUnlessDefault("replicas", service.replicas(), 1)
+                .put("endpoints", endpoints.entries)
+                .entries;
     }
 
     private static Object convertStep(Step step) {
         MeshWriter writer = new MeshWriter();
         if (step.action() instanceof Action.Call call) {
-            writer.put("call", call.getTarget()).putUnlessDefault("name", step.name(), call.getTarget()).putCall(call);
+            writer.put("call", call.getTarget())
+                    .putUnlessDefault("name", step.name(), call.getTarget())
+                    .putCall(call);
         } else if (step.action() instanceof Action.Parallel parallel) {
             writer.put("name", step.name())
                     .put("parallel", convertList(parallel.branches(), MeshWriter::convertStep))
-                    .putUnlessDefault("min_success", parallel.minSuccess(), parallel.branches().size())
+                    .putUnlessDefault(
+                            "min_success",
+                            parallel.minSuccess(),
+                            parallel.branches().size())
                     .putList("rules", parallel.rules(), MeshWriter::convertRule);
         } else if (step.action() instanceof Action.Increment increment) {
             writer.put("increment", increment.counter()).put("name", step.name());
@@ -135,16 +146,25 @@ final class MeshWriter {
 
     private static Object convertCondition(Condition condition) {
         if (condition instanceof Condition.AttributeIn test) {
-            return new MeshWriter().put("attribute", test.attribute()).put("in", convertList(test.values(), value -> value)).entries;
+            return new MeshWriter()
+                    .put("attribute", test.attribute())
+                    .put("in", convertList(test.values(), value -> value))
+                    .entries;
         }
         Condition.CounterComparison test = (Condition.CounterComparison) condition;
-        return new MeshWriter().put("counter", test.counter()).put(test.isBelow() ? "below" : "at_least", test.threshold()).entries;
+        return new MeshWriter()
+                .put("counter", test.counter())
+                .put(test.isBelow() ? "below" : "at_least", test.threshold())
+                .entries;
     }
 
     private static Object convertRule(Rule rule) {
         MeshWriter conditions = new MeshWriter();
         rule.conditions().forEach((name, results) -> conditions.putResults(name, results, null));
-        return new MeshWriter().put("if", conditions.entries).put("result", rule.result().getLabel()).entries;
+        return new MeshWriter()
+                .put("if", conditions.entries)
+                .put("result", rule.result().getLabel())
+                .entries;
     }
 
     private MeshWriter putResults(String key, Set<Result> results, @Nullable Set<Result> defaultResults) {

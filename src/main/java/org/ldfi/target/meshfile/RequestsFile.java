@@ -41,7 +41,8 @@ public final class RequestsFile {
 
     private static Request readRequest(JsonParser parser, String sourceName) {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
-            throw createError(parser, sourceName, "expected one JSON object on each line, such as {\"device\": \"tv\"}");
+            throw createError(
+                    parser, sourceName, "expected one JSON object on each line, such as {\"device\": \"tv\"}");
         }
         Map<String, String> attributes = new HashMap<>();
         for (String key = parser.nextName(); key != null; key = parser.nextName()) {
@@ -56,6 +57,7 @@ public final class RequestsFile {
     }
 
     private static InputException createError(JsonParser parser, String sourceName, String message) {
-        return new InputException(sourceName + ":" + parser.currentTokenLocation().getLineNr() + ": " + message);
+        return new InputException(
+                sourceName + ":" + parser.currentTokenLocation().getLineNr() + ": " + message);
     }
 }

@@ -27,7 +27,14 @@ final class StepReader {
     private static final List<String> COMMON_KEYS =
             List.of("name", "when", "deadline_ms", "fallback", "fallback_on", "map");
     private static final List<String> CALL_KEYS = List.of(
-            "attempts", "timeout_ms", "backoff_ms", "retry_on", "failover", "replica", "retry_budget", "circuit_breaker");
+            "attempts",
+            "timeout_ms",
+            "backoff_ms",
+            "retry_on",
+            "failover",
+            "replica",
+            "retry_budget",
+            "circuit_breaker");
     private static final List<String> PARALLEL_KEYS = List.of("min_success", "rules");
     private static final String[] ALL_KEYS = Stream.of(ACTION_KEYS, COMMON_KEYS, CALL_KEYS, PARALLEL_KEYS)
             .flatMap(List::stream)
@@ -63,12 +70,11 @@ final class StepReader {
                     + "; give one of the steps another 'name'");
         }
         stepCount++;
-        Action action =
-                switch (actionKey) {
-                    case "call" -> readCall(node, Objects.requireNonNull(name));
-                    case "parallel" -> readParallel(node);
-                    default -> new Action.Increment(readName(node.getValue("increment")));
-                };
+        Action action = switch (actionKey) {
+            case "call" -> readCall(node, Objects.requireNonNull(name));
+            case "parallel" -> readParallel(node);
+            default -> new Action.Increment(readName(node.getValue("increment")));
+        };
         return new Step(
                 name,
                 action,
@@ -81,7 +87,8 @@ final class StepReader {
 
     private static String readActionKey(YamlNode node) {
         node.checkKeys(ALL_KEYS);
-        List<String> actionKeys = ACTION_KEYS.stream().filter(node.asMapping()::containsKey).toList();
+        List<String> actionKeys =
+                ACTION_KEYS.stream().filter(node.asMapping()::containsKey).toList();
         if (actionKeys.size() != 1) {
             throw node.createError("a step needs exactly one of 'call', 'parallel' and 'increment', but has "
                     + (actionKeys.isEmpty() ? "none" : String.join(" and ", actionKeys)));
@@ -133,13 +140,15 @@ final class StepReader {
         node.checkKeys("attribute", "in", "counter", "at_least", "below");
         Set<String> keys = node.asMapping().keySet();
         if (keys.equals(Set.of("attribute", "in"))) {
-            List<String> values = node.readList("in").stream().map(YamlNode::asString).toList();
+            List<String> values =
+                    node.readList("in").stream().map(YamlNode::asString).toList();
             return new Condition.AttributeIn(node.getValue("attribute").asString(), values);
         }
         boolean isBelow = keys.contains("below");
         String thresholdKey = isBelow ? "below" : "at_least";
         if (!keys.equals(Set.of("counter", thresholdKey))) {
-            throw node.createError("'when' must have the keys {attribute, in}, {counter, at_least} or {counter, below}");
+            throw node.createError(
+                    "'when' must have the keys {attribute, in}, {counter, at_least} or {counter, below}");
         }
         return new Condition.CounterComparison(
                 readName(node.getValue("counter")), readNumber(node.getValue(thresholdKey)), isBelow);
@@ -147,7 +156,8 @@ final class StepReader {
 
     /** Reads the {@code rules} of {@code owner}, which may name only its direct {@code children}. */
     static List<Rule> readRules(YamlNode owner, List<Step> children) {
-        List<String> names = children.stream().map(Step::name).filter(Objects::nonNull).toList();
+        List<String> names =
+                children.stream().map(Step::name).filter(Objects::nonNull).toList();
         List<Rule> rules = new ArrayList<>();
         for (YamlNode node : owner.readList("rules")) {
             node.checkKeys("if", "result");

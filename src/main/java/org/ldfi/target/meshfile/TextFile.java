@@ -11,18 +11,21 @@ import java.nio.file.Path;
 import org.ldfi.model.InputException;
 
 /** Reads a UTF-8 file of bounded size, without its byte order mark. */
-final class TextFile {
+public final class TextFile {
     static final int MAX_BYTES = 32 << 20;
 
     private TextFile() {}
 
-    static String read(Path file) {
+    public static String read(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
             byte[] bytes = input.readNBytes(MAX_BYTES + 1);
             if (bytes.length > MAX_BYTES) {
                 throw new InputException(file + ": the file exceeds the limit of " + (MAX_BYTES >> 20) + " MiB");
             }
-            String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+            String text = StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString();
             return text.startsWith("\uFEFF") ? text.substring(1) : text;
         } catch (NoSuchFileException exception) {
             throw new InputException(file + ": no such file", exception);

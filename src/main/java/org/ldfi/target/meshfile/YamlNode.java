@@ -49,7 +49,8 @@ record YamlNode(
 
     /** Returns the error for a name that is not in {@code knownNames}, with the nearest one as a suggestion. */
     InputException createUnknownError(String category, Collection<String> knownNames) {
-        return createError("unknown " + category + " " + quote(asString()) + NearestName.formatHint(asString(), knownNames));
+        return createError(
+                "unknown " + category + " " + quote(asString()) + NearestName.formatHint(asString(), knownNames));
     }
 
     /** Returns the scalar as written, so that {@code no} and {@code 1} equal {@code "no"} and {@code "1"}. */

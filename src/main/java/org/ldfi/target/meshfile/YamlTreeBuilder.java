@@ -54,7 +54,11 @@ final class YamlTreeBuilder {
                     sourceName + ":" + line + ": malformed YAML: " + exception.getProblem() + context, exception);
         } catch (ReaderException exception) {
             int offset = Math.max(0, text.indexOf(exception.getCodePoint()));
-            long line = text.chars().limit(offset).filter(character -> character == '\n').count() + 1;
+            long line = text.chars()
+                            .limit(offset)
+                            .filter(character -> character == '\n')
+                            .count()
+                    + 1;
             throw new InputException(
                     "%s:%d: YAML does not allow the character U+%04X; the file must be UTF-8 text"
                             .formatted(sourceName, line, exception.getCodePoint()),
@@ -96,12 +100,11 @@ final class YamlTreeBuilder {
             return anchored;
         }
         checkDepth(leaf, depth);
-        YamlNode node =
-                switch (event.getEventId()) {
-                    case SequenceStart -> readSequence(leaf, depth);
-                    case MappingStart -> readMapping(leaf, depth);
-                    default -> leaf;
-                };
+        YamlNode node = switch (event.getEventId()) {
+            case SequenceStart -> readSequence(leaf, depth);
+            case MappingStart -> readMapping(leaf, depth);
+            default -> leaf;
+        };
         ((NodeEvent) event).getAnchor().ifPresent(anchor -> anchors.put(anchor.getValue(), node));
         return node;
     }
@@ -139,7 +142,9 @@ final class YamlTreeBuilder {
         YamlNode mapping = createCollection(position, null, entries, values);
         YamlNode.Entry merge = entries.remove(MERGE_KEY);
         if (merge != null) {
-            for (YamlNode source : merge.value().items() == null ? List.of(merge.value()) : merge.value().asList()) {
+            for (YamlNode source : merge.value().items() == null
+                    ? List.of(merge.value())
+                    : merge.value().asList()) {
                 source.asMapping().forEach(entries::putIfAbsent);
             }
         }
