@@ -2,9 +2,11 @@ package org.ldfi.cli;
 
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignManifest;
 import org.ldfi.target.TargetFactory;
 import org.ldfi.target.TargetSpec;
 
@@ -19,8 +21,17 @@ public final class DirectoryTarget implements Target {
     }
 
     public static Target open(CampaignDirectory directory) {
-        return new DirectoryTarget(
-                TargetSpec.fromJson(directory.readManifest().targetSpec()).createFactory());
+        return new DirectoryTarget(readSpec(directory).createFactory());
+    }
+
+    /** Throws an {@link InputException} if the campaign ran on a registered target that its client could not read. */
+    public static TargetSpec readSpec(CampaignDirectory directory) {
+        CampaignManifest manifest = directory.readManifest();
+        if (manifest.targetSpec().isEmpty()) {
+            throw new InputException(directory.getPath() + ": only the cluster's workers know how to start target '"
+                    + manifest.targetSource() + "'; replay needs it as --target-command");
+        }
+        return TargetSpec.fromJson(manifest.targetSpec());
     }
 
     @Override

@@ -19,6 +19,12 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         sortOptions = false,
         subcommands = {
+            ReplayCommand.class,
+            InjectCommand.class,
+            FaultSetsCommand.class,
+            ExperimentsCommand.class,
+            InitCommand.class,
+            CompletionCommand.class,
             HelpCommand.class,
         })
 final class LdfiCommand {

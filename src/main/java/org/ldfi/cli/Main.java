@@ -6,6 +6,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import org.ldfi.model.InputException;
+import org.ldfi.model.TargetException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -23,7 +24,7 @@ public final class Main {
     /** Runs one command in this process and returns its exit code. */
     public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
         try {
-            return new CommandLine(new LdfiCommand())
+            return Converters.registerAll(new CommandLine(new LdfiCommand()))
                     .setOut(out)
                     .setErr(err)
                     .setExpandAtFiles(false)
@@ -57,6 +58,10 @@ public final class Main {
         if (failure instanceof InputException) {
             err.println("ldfi: " + failure.getMessage());
             return ExitCode.BAD_INPUT;
+        }
+        if (failure instanceof TargetException) {
+            err.println("ldfi: the target gave no usable answer: " + failure.getMessage());
+            return ExitCode.INCOMPLETE;
         }
         err.print("ldfi: internal error: ");
         failure.printStackTrace(err);

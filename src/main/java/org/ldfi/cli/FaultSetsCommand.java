@@ -1,0 +1,49 @@
+package org.ldfi.cli;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.StopReason;
+import org.ldfi.solver.SearchOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "fault-sets", description = "Print every minimal failing fault set, run or predicted, one a line.")
+final class FaultSetsCommand extends Subcommand {
+    @Parameters(paramLabel = "DIR", description = "The campaign's output directory.")
+    private Path path;
+
+    @Mixin
+    private SeedSelector seedSelector;
+
+    @Mixin
+    private RequestSelector requestSelector;
+
+    @Option(names = "--finding", paramLabel = "ID", description = "Print only the sets of this finding.")
+    private @Nullable String findingId;
+
+    @Override
+    public Integer call() {
+        CampaignDirectory directory = CampaignDirectory.open(path);
+        SearchOptions options = directory.readManifest().options();
+        long seed = seedSelector.selectSeed(options.seeds());
+        int requestIndex = requestSelector.selectIndex(options.requests());
+        String selectedId =
+                findingId == null ? null : directory.readFinding(findingId).id();
+        CampaignResult result = directory.readResult();
+        if (result.stopReason() != StopReason.COMPLETE) {
+            getErr().println(ResultSummary.describeVerdict(result));
+        }
+        directory.forEachFailingSet(set -> {
+            if (set.seed() == seed
+                    && set.requests().get(requestIndex)
+                    && (selectedId == null || selectedId.equals(set.findingId()))) {
+                getOut().print(set.faults() + "\n");
+            }
+        });
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,120 @@
+package org.ldfi.cli;
+
+import static org.ldfi.cli.Formats.formatCount;
+import static org.ldfi.cli.Formats.formatDuration;
+
+import java.io.PrintWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummary;
+
+/** Shows a running campaign: one line that is redrawn on a terminal, and occasional plain lines elsewhere. */
+final class ProgressDisplay implements AutoCloseable {
+    private static final String ERASE_LINE = "\r\033[K";
+    private static final String DISABLE_WRAP = "\033[?7l";
+    private static final String ENABLE_WRAP = "\033[?7h";
+    private static final long MIN_PLAIN_INTERVAL_MS = 5_000;
+    private static final long MAX_PLAIN_INTERVAL_MS = 300_000;
+    private static final long RATE_WINDOW_MS = 120_000;
+
+    private final PrintWriter err;
+    private final boolean isTerminal;
+    private final Deque<CampaignSummary> recentSummaries = new ArrayDeque<>();
+    private Set<String> shownMessages = Set.of();
+    private long nextPlainLineMs;
+
+    ProgressDisplay(PrintWriter err, boolean isTerminal) {
+        this.err = err;
+        this.isTerminal = isTerminal;
+    }
+
+    /** The launcher sets the property, because Java 17 cannot tell whether standard error is a terminal. */
+    static ProgressDisplay create(PrintWriter err) {
+        return new ProgressDisplay(err, Boolean.getBoolean("ldfi.terminal"));
+    }
+
+    void update(CampaignStatus status) {
+        CampaignSummary summary = status.getSummary();
+        if (!recentSummaries.isEmpty() && getSize(recentSummaries.getLast()) != getSize(summary)) {
+            nextPlainLineMs = 0;
+        }
+        recentSummaries.add(summary);
+        while (summary.getElapsedMs() - recentSummaries.getFirst().getElapsedMs() > RATE_WINDOW_MS) {
+            recentSummaries.removeFirst();
+        }
+        List<String> messages = listMessages(status);
+        messages.stream().filter(message -> !shownMessages.contains(message)).forEach(this::printMessage);
+        shownMessages = new HashSet<>(messages);
+
+        String line = formatLine(summary, recentSummaries.getFirst());
+        if (isTerminal) {
+            err.print(ERASE_LINE + DISABLE_WRAP + line + ENABLE_WRAP);
+            err.flush();
+        } else if (summary.getElapsedMs() >= nextPlainLineMs) {
+            err.println(line);
+            nextPlainLineMs = summary.getElapsedMs()
+                    + Math.min(MAX_PLAIN_INTERVAL_MS, Math.max(MIN_PLAIN_INTERVAL_MS, summary.getElapsedMs() / 10));
+        }
+    }
+
+    void printMessage(String message) {
+        err.println((isTerminal ? ERASE_LINE : "") + Formats.sanitizeText(message));
+    }
+
+    @Override
+    public void close() {
+        if (isTerminal) {
+            err.print(ERASE_LINE);
+            err.flush();
+        }
+    }
+
+    /** Returns the notices, and the conditions that delay the verdict with their remedies. */
+    static List<String> listMessages(CampaignStatus status) {
+        List<String> messages = new ArrayList<>();
+        status.getNoticesList().forEach(notice -> messages.add("Notice: " + notice));
+        status.getVerdictBlockersList().forEach(blocker -> messages.add("No verdict yet: " + describeBlocker(blocker)));
+        if (status.hasStall()) {
+            messages.add("Stalled: " + describeBlocker(status.getStall()));
+        }
+        return messages;
+    }
+
+    static String describeBlocker(Blocker blocker) {
+        return blocker.getReason() + (blocker.getRemedy().isEmpty() ? "" : "; " + blocker.getRemedy());
+    }
+
+    /** Formats {@code current}, with the time that its open tasks need at the rates since {@code earlier}. */
+    static String formatLine(CampaignSummary current, CampaignSummary earlier) {
+        long intervalMs = current.getElapsedMs() - earlier.getElapsedMs();
+        double remainingMs = Math.max(
+                estimateTimeMs(
+                        current.getOpenExperimentCount(),
+                        current.getExperimentCount() - earlier.getExperimentCount(),
+                        intervalMs),
+                estimateTimeMs(
+                        current.getOpenSolverJobCount(),
+                        current.getSolverJobCount() - earlier.getSolverJobCount(),
+                        intervalMs));
+        // Results open further tasks, so the estimate is a lower bound.
+        return "[" + formatDuration((double) current.getElapsedMs()) + "] size " + getSize(current) + "/"
+                + current.getMaxFaults() + ", " + formatCount(current.getPendingCandidateCount(), "candidate") + ", "
+                + formatCount(current.getExperimentCount(), "experiment") + ", "
+                + formatCount(current.getConfirmedFindingCount(), "finding")
+                + (remainingMs >= 100 ? ", " + formatDuration(remainingMs) + "+ left" : "");
+    }
+
+    private static double estimateTimeMs(long openCount, long finishedCount, long intervalMs) {
+        return finishedCount <= 0 ? 0 : (double) openCount * intervalMs / finishedCount;
+    }
+
+    private static int getSize(CampaignSummary summary) {
+        return summary.hasCompleteUpTo() ? Math.min(summary.getCompleteUpTo() + 1, summary.getMaxFaults()) : 0;
+    }
+}

@@ -1,0 +1,56 @@
+package org.ldfi.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.InputException;
+import org.ldfi.target.TargetSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that choose a target. The mesh file follows the command's own positional parameters. */
+public final class TargetOptions {
+    @Parameters(index = "0+", arity = "0..1", paramLabel = "MESH", description = "A mesh file, for the emulator.")
+    private @Nullable Path meshFile;
+
+    @Option(
+            names = "--target-command",
+            paramLabel = "CMD",
+            description = "Instead of MESH: a shell command that speaks the target protocol.")
+    private @Nullable String command;
+
+    @Option(
+            names = "--experiment-timeout",
+            paramLabel = "D",
+            description = "How long --target-command may take for one experiment. Default: 5m.")
+    private Duration experimentTimeout = TargetSpec.Command.DEFAULT_TIMEOUT;
+
+    /** Returns the chosen target, or null if the arguments name none. */
+    public @Nullable TargetSpec findSpec() {
+        if (experimentTimeout.isZero()) {
+            throw new InputException("--experiment-timeout is 0; expected at least 1ms");
+        }
+        List<TargetSpec> specs = new ArrayList<>();
+        if (meshFile != null) {
+            specs.add(TargetSpec.MeshText.read(meshFile));
+        }
+        if (command != null) {
+            specs.add(TargetSpec.Command.of(command, experimentTimeout));
+        }
+        if (specs.size() > 1) {
+            throw new InputException("more than one target is given: "
+                    + specs.stream().map(TargetSpec::describeSource).toList());
+        }
+        return specs.isEmpty() ? null : specs.get(0);
+    }
+
+    public TargetSpec readSpec() {
+        TargetSpec spec = findSpec();
+        if (spec == null) {
+            throw new InputException("no target is given; expected a MESH file or --target-command CMD");
+        }
+        return spec;
+    }
+}
