@@ -19,14 +19,14 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.node.ObjectNode;
 
 /** JSON documents that start with {@code format_version}, and JSON Lines files whose first line holds it. */
-final class VersionedJson {
+public final class VersionedJson {
     static final int FORMAT_VERSION = 1;
 
     private static final String VERSION_KEY = "format_version";
 
     private VersionedJson() {}
 
-    static void writeDocument(Path file, Object value) {
+    public static void writeDocument(Path file, Object value) {
         ObjectNode document = createHeader().setAll(StoreJson.MAPPER.<ObjectNode>valueToTree(value));
         DefaultPrettyPrinter printer = new DefaultPrettyPrinter(Separators.createDefaultInstance()
                 .withObjectNameValueSpacing(Separators.Spacing.AFTER)
@@ -39,7 +39,7 @@ final class VersionedJson {
         });
     }
 
-    static <T> T readDocument(Path file, Class<T> type) {
+    public static <T> T readDocument(Path file, Class<T> type) {
         try {
             JsonNode document = StoreJson.MAPPER.readTree(Files.readAllBytes(file));
             checkVersion(file, document.path(VERSION_KEY).asInt(0));

@@ -19,7 +19,7 @@ import org.ldfi.model.NearestName;
  * @param expandedSize the number of nodes in the subtree after aliases are expanded
  * @param height the nesting depth of the subtree after aliases are expanded
  */
-record YamlNode(
+public record YamlNode(
         String sourceName,
         int line,
         String label,
@@ -32,9 +32,9 @@ record YamlNode(
     private static final int MAX_QUOTED_LENGTH = 60;
 
     /** One entry of a mapping. */
-    record Entry(YamlNode key, YamlNode value) {}
+    public record Entry(YamlNode key, YamlNode value) {}
 
-    InputException createError(String message) {
+    public InputException createError(String message) {
         return new InputException(sourceName + ":" + line + ": " + message);
     }
 
@@ -54,14 +54,14 @@ record YamlNode(
     }
 
     /** Returns the scalar as written, so that {@code no} and {@code 1} equal {@code "no"} and {@code "1"}. */
-    String asString() {
+    public String asString() {
         if (text == null) {
             throw createTypeError("a string");
         }
         return text;
     }
 
-    int asInteger(int min, int max) {
+    public int asInteger(int min, int max) {
         if (text != null && INTEGER.matcher(text).matches()) {
             long value = new BigDecimal(text).longValue();
             if (value >= min && value <= max) {
@@ -95,7 +95,7 @@ record YamlNode(
         return entries == null ? Map.of() : entries;
     }
 
-    void checkKeys(String... knownKeys) {
+    public void checkKeys(String... knownKeys) {
         List<String> known = List.of(knownKeys);
         asMapping().forEach((key, entry) -> {
             if (!known.contains(key)) {
@@ -110,7 +110,7 @@ record YamlNode(
         return entry == null ? null : entry.value();
     }
 
-    YamlNode getValue(String key) {
+    public YamlNode getValue(String key) {
         YamlNode value = findValue(key);
         if (value == null) {
             throw createError(label + " lacks the required key '" + key + "'");
@@ -132,7 +132,7 @@ record YamlNode(
         return readOrDefault(key, value -> value.asInteger(min, max), defaultValue);
     }
 
-    List<YamlNode> readList(String key) {
+    public List<YamlNode> readList(String key) {
         return readOrDefault(key, YamlNode::asList, List.of());
     }
 }

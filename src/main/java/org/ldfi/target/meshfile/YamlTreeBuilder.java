@@ -21,7 +21,7 @@ import org.snakeyaml.engine.v2.parser.ParserImpl;
 import org.snakeyaml.engine.v2.scanner.StreamReader;
 
 /** Builds a {@link YamlNode} tree from parser events, with limits on nesting and on the expansion of aliases. */
-final class YamlTreeBuilder {
+public final class YamlTreeBuilder {
     static final int MAX_NESTING_DEPTH = 100;
     static final int MAX_EXPANDED_NODES = 4_000_000;
     private static final String MERGE_KEY = "<<";
@@ -35,7 +35,7 @@ final class YamlTreeBuilder {
         this.sourceName = sourceName;
     }
 
-    static YamlNode parse(String text, String sourceName) {
+    public static YamlNode parse(String text, String sourceName) {
         // With a smaller buffer, the library's reader takes quadratic time on a long scalar or comment.
         LoadSettings settings = LoadSettings.builder()
                 .setCodePointLimit(TextFile.MAX_BYTES)
