@@ -8,6 +8,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
+import org.ldfi.model.RunJudge;
 import org.ldfi.model.TraceNode;
 
 /** Judges a target's answer. An experiment passes only with a reported pass and complete, consistent evidence. */
@@ -31,6 +32,14 @@ public final class EvidenceChecker {
             judgement = createJudgement(findViolationCause(evidence, root, reason), reason, tree, evidence);
         }
         return new CheckedEvidence(judgement, root);
+    }
+
+    /** The same checks as a {@link RunJudge}. */
+    public static RunJudge.JudgedRun judgeRun(Experiment experiment, Evidence evidence) {
+        CheckedEvidence checked = checkEvidence(experiment, evidence);
+        return new RunJudge.JudgedRun(
+                checked.judgement().outcome() == Outcome.PASS,
+                () -> InjectionPoints.collectPoints(Objects.requireNonNull(checked.root()), point -> true));
     }
 
     /** Judges an experiment whose target repeatedly failed. Only the first line of {@code message} is kept. */

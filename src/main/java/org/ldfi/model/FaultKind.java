@@ -24,6 +24,11 @@ public enum FaultKind {
         return label;
     }
 
+    /** Returns whether faults of this kind count toward the limit on crashes in one set. */
+    public boolean isCrash() {
+        return this == CRASH;
+    }
+
     public static FaultKind parse(String label) {
         for (FaultKind kind : values()) {
             if (kind.label.equals(label)) {

@@ -30,6 +30,10 @@ public record FaultSet(List<Fault> faults) implements Comparable<FaultSet> {
         return Collections.binarySearch(faults, fault) >= 0;
     }
 
+    public int countCrashes() {
+        return (int) faults.stream().filter(fault -> fault.kind().isCrash()).count();
+    }
+
     public FaultSet with(Fault fault) {
         List<Fault> extended = new ArrayList<>(faults);
         extended.add(fault);

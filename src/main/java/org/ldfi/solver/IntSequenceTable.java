@@ -39,6 +39,19 @@ public final class IntSequenceTable {
         return Arrays.copyOfRange(elements.elements(), offsets.getInt(id), offsets.getInt(id + 1));
     }
 
+    /** Returns whether the sequence {@code id}, which must be sorted, contains {@code element}. */
+    public boolean containsElement(int id, int element) {
+        return Arrays.binarySearch(elements.elements(), offsets.getInt(id), offsets.getInt(id + 1), element) >= 0;
+    }
+
+    public IntSequenceTable copyTable() {
+        IntSequenceTable copy = new IntSequenceTable();
+        for (int id = 0; id < size(); id++) {
+            copy.internSequence(getSequence(id));
+        }
+        return copy;
+    }
+
     public int size() {
         return offsets.size() - 1;
     }

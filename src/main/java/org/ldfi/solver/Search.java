@@ -16,6 +16,7 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
+import org.ldfi.solver.wholerun.WholeRunStrategy;
 
 /**
  * The coordinator's half of a search: a deterministic fold over task results. Two instances that get the same sequence
@@ -68,6 +69,7 @@ public final class Search {
     private @Nullable String fallBackReason;
     private @Nullable String targetVersion;
     private @Nullable String nondeterminism;
+    private boolean trustsAttributes = true;
     private int roundCount;
 
     /** Starts a search, which opens its first tasks. At most {@code maxExperiments} distinct experiments open. */
@@ -315,7 +317,7 @@ public final class Search {
         deliveredRows.clear();
         deltas.add(DeltaEnvelope.FALL_BACK);
         mode = SearchOptions.Mode.WHOLE_RUN;
-        strategy = Strategies.createWholeRunStrategy(options, new Context());
+        strategy = new WholeRunStrategy(options, new Context(), trustsAttributes);
         strategy.start();
     }
 
@@ -392,6 +394,11 @@ public final class Search {
         @Override
         public void fallBackToWholeRun(String reason) {
             fallBackReason = reason;
+        }
+
+        @Override
+        public void distrustAttributes() {
+            trustsAttributes = false;
         }
     }
 }

@@ -6,6 +6,7 @@ import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.TraceNode;
+import org.ldfi.solver.wholerun.WholeRunWorker;
 
 /** The worker's half of a search. It is thread-safe, so that the worker threads of a process share one lineage. */
 public final class SearchWorker {
@@ -29,7 +30,7 @@ public final class SearchWorker {
         int version = lineageVersion;
         for (ByteString delta : deltas.subList(Math.min(version - fromVersion, deltas.size()), deltas.size())) {
             if (delta.equals(DeltaEnvelope.FALL_BACK)) {
-                strategy = Strategies.createWholeRunWorker(options);
+                strategy = new WholeRunWorker(options);
             } else {
                 strategy.mergeDelta(DeltaEnvelope.unwrapDelta(delta));
             }
@@ -43,8 +44,9 @@ public final class SearchWorker {
         requireVersion(task.lineageVersion());
         CheckedEvidence checked = EvidenceChecker.checkEvidence(task.experiment(), evidence);
         TraceNode root = checked.getCompleteRoot();
-        ByteString observation =
-                root == null ? ByteString.EMPTY : strategy.reduceTrace(task.experiment(), evidence, root);
+        ByteString observation = root == null
+                ? strategy.reduceIncompleteEvidence(task.experiment(), evidence)
+                : strategy.reduceTrace(task.experiment(), evidence, root);
         return new TaskResult.Ran(task.id(), checked.judgement(), observation, elapsedMs);
     }
 

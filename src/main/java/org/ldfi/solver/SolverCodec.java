@@ -1,5 +1,9 @@
 package org.ldfi.solver;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import org.ldfi.model.Cause;
@@ -11,7 +15,10 @@ import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.solver.proto.CauseMessage;
+import org.ldfi.solver.proto.CountedExperimentMessage;
 import org.ldfi.solver.proto.ExperimentMessage;
+import org.ldfi.solver.proto.FailingSetMessage;
+import org.ldfi.solver.proto.FindingMessage;
 import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.RequestMessage;
 import org.ldfi.solver.proto.SearchOptionsMessage;
@@ -139,6 +146,82 @@ public final class SolverCodec {
     public static Experiment decodeExperiment(ExperimentMessage message) {
         return new Experiment(
                 message.getSeed(), decodeRequest(message.getRequest()), FaultSet.parse(message.getFaultIdsList()));
+    }
+
+    public static CountedExperimentMessage encodeCountedExperiment(CountedExperiment counted) {
+        return CountedExperimentMessage.newBuilder()
+                .setExperiment(encodeExperiment(counted.experiment()))
+                .setJudgement(encodeJudgement(counted.judgement()))
+                .setPurposeValue(counted.purpose().ordinal())
+                .setRound(counted.round())
+                .build();
+    }
+
+    public static CountedExperiment decodeCountedExperiment(CountedExperimentMessage message) {
+        return new CountedExperiment(
+                decodeExperiment(message.getExperiment()),
+                decodeJudgement(message.getJudgement()),
+                PURPOSES[message.getPurposeValue()],
+                message.getRound());
+    }
+
+    public static FindingMessage encodeFinding(Finding finding) {
+        return FindingMessage.newBuilder()
+                .setId(finding.id())
+                .setCause(encodeCause(finding.cause()))
+                .setExperiment(encodeExperiment(finding.experiment()))
+                .setRequestIndex(finding.requestIndex())
+                .setJudgement(encodeJudgement(finding.judgement()))
+                .setFaultSetCount(finding.faultSetCount())
+                .setAffectedRequests(encodeBitSet(finding.affectedRequests()))
+                .build();
+    }
+
+    public static Finding decodeFinding(FindingMessage message) {
+        return new Finding(
+                message.getId(),
+                decodeCause(message.getCause()),
+                decodeExperiment(message.getExperiment()),
+                message.getRequestIndex(),
+                decodeJudgement(message.getJudgement()),
+                message.getFaultSetCount(),
+                decodeBitSet(message.getAffectedRequests()));
+    }
+
+    public static FailingSetMessage encodeFailingSet(FailingSet set) {
+        return FailingSetMessage.newBuilder()
+                .setSeed(set.seed())
+                .setRequests(encodeBitSet(set.requests()))
+                .addAllFaultIds(set.faults().getIds())
+                .setFindingId(set.findingId())
+                .setPredicted(set.predicted())
+                .build();
+    }
+
+    public static FailingSet decodeFailingSet(FailingSetMessage message) {
+        return new FailingSet(
+                message.getSeed(),
+                decodeBitSet(message.getRequests()),
+                FaultSet.parse(message.getFaultIdsList()),
+                message.getFindingId(),
+                message.getPredicted());
+    }
+
+    public static ByteString encodeBitSet(BitSet bits) {
+        return ByteString.copyFrom(bits.toByteArray());
+    }
+
+    public static BitSet decodeBitSet(ByteString bytes) {
+        return BitSet.valueOf(bytes.asReadOnlyByteBuffer());
+    }
+
+    /** Parses bytes that this program wrote, so that a failure is an internal error. */
+    public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("malformed message of " + bytes.size() + " bytes", exception);
+        }
     }
 
     public static RequestMessage encodeRequest(Request request) {

@@ -1,22 +1,17 @@
 package org.ldfi.solver;
 
+import org.ldfi.solver.wholerun.WholeRunStrategy;
+import org.ldfi.solver.wholerun.WholeRunWorker;
+
 /** Creates both halves of the strategy that a search mode names. */
 final class Strategies {
     private Strategies() {}
 
     static Strategy createStrategy(SearchOptions options, StrategyContext context) {
-        return createWholeRunStrategy(options, context);
+        return new WholeRunStrategy(options, context, true);
     }
 
     static StrategyWorker createWorker(SearchOptions options) {
-        return createWholeRunWorker(options);
-    }
-
-    static Strategy createWholeRunStrategy(SearchOptions options, StrategyContext context) {
-        throw new UnsupportedOperationException("the whole-run strategy is not implemented yet");
-    }
-
-    static StrategyWorker createWholeRunWorker(SearchOptions options) {
-        throw new UnsupportedOperationException("the whole-run strategy is not implemented yet");
+        return new WholeRunWorker(options);
     }
 }

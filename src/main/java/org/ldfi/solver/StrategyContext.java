@@ -42,4 +42,7 @@ public interface StrategyContext {
      * gets no further calls. The user sees {@code reason}.
      */
     void fallBackToWholeRun(String reason);
+
+    /** Makes a later or pending fall-back ignore {@code attributes_traced}, because the target may have broken it. */
+    void distrustAttributes();
 }

@@ -12,8 +12,13 @@ import org.ldfi.model.TraceNode;
 public interface StrategyWorker {
     void mergeDelta(ByteString delta);
 
-    /** Reduces complete, consistent evidence. Incomplete evidence has an empty observation and is not passed here. */
+    /** Reduces complete, consistent evidence. */
     ByteString reduceTrace(Experiment experiment, Evidence evidence, TraceNode root);
+
+    /** Reduces incomplete evidence, whose spans may not form a tree and must teach no alternative. */
+    default ByteString reduceIncompleteEvidence(Experiment experiment, Evidence evidence) {
+        return ByteString.EMPTY;
+    }
 
     ByteString solveJob(ByteString job);
 }

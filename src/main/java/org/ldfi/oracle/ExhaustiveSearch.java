@@ -1,0 +1,40 @@
+package org.ldfi.oracle;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.ldfi.model.CodePointOrder;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.model.RunJudge;
+import org.ldfi.model.Target;
+
+/**
+ * Finds every minimal failing set by running every passing set plus each point that it reached, smallest first.
+ *
+ * <p>This is complete by determinism alone. Take a minimal failing set M and a proper subset G that ran. G passes, so
+ * its run differs from M's, so it reached a point of M that it lacks; G plus that point runs too. By induction from the
+ * empty set, M runs.
+ *
+ * @param targetOpener opens one target instance for each thread; thread-safe
+ */
+public record ExhaustiveSearch(
+        Supplier<Target> targetOpener,
+        RunJudge judge,
+        FaultFilter filter,
+        int maxFaults,
+        int maxCrashes,
+        int threadCount) {
+    /** The minimal failing sets in the order of their printed lines, and the number of sets that ran. */
+    public record Answer(List<FaultSet> failingSets, long experimentCount) {}
+
+    public Answer findFailingSets(long seed, Request request) {
+        Traversal traversal = new Traversal(this, seed, request);
+        traversal.runAllSizes();
+        List<FaultSet> sets = new ArrayList<>(traversal.getFailingSets());
+        sets.sort(Comparator.comparing(FaultSet::toString, CodePointOrder::compare));
+        return new Answer(sets, traversal.getExperimentCount());
+    }
+}

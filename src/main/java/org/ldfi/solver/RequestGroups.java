@@ -1,0 +1,59 @@
+package org.ldfi.solver;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.ldfi.model.Request;
+
+/**
+ * The groups of requests that are equivalent without any evidence: identical ones, or those that agree on every
+ * attribute of {@link SearchOptions#classBy}. Groups are numbered in the order of their first requests.
+ */
+public final class RequestGroups {
+    private final List<Request> firstRequests = new ArrayList<>();
+    private final Map<Request, Integer> groupsByRequest = new HashMap<>();
+    private final int[] groupsByRequestIndex;
+
+    public RequestGroups(SearchOptions options) {
+        Interner<Request> keys = new Interner<>();
+        groupsByRequestIndex = new int[options.requests().size()];
+        for (int index = 0; index < groupsByRequestIndex.length; index++) {
+            Request request = options.requests().get(index);
+            Map<String, String> attributes = new HashMap<>(request.attributes());
+            if (!options.classBy().isEmpty()) {
+                attributes.keySet().retainAll(options.classBy());
+            }
+            int group = keys.internValue(new Request(attributes));
+            if (group == firstRequests.size()) {
+                firstRequests.add(request);
+                groupsByRequest.put(request, group);
+            }
+            groupsByRequestIndex[index] = group;
+        }
+    }
+
+    public int getGroupCount() {
+        return firstRequests.size();
+    }
+
+    /** Returns the request that runs for the whole {@code group}. */
+    public Request getFirstRequest(int group) {
+        return firstRequests.get(group);
+    }
+
+    /** Returns the group whose first request is {@code request}, or -1. */
+    public int findGroup(Request request) {
+        return groupsByRequest.getOrDefault(request, -1);
+    }
+
+    /** Returns the indexes of the requests in {@code groups}. */
+    public BitSet expandGroups(BitSet groups) {
+        BitSet requests = new BitSet();
+        for (int index = 0; index < groupsByRequestIndex.length; index++) {
+            requests.set(index, groups.get(groupsByRequestIndex[index]));
+        }
+        return requests;
+    }
+}

@@ -1,0 +1,78 @@
+package org.ldfi.solver.wholerun;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.SpanKind;
+import org.ldfi.solver.RequestGroups;
+import org.ldfi.solver.proto.WholeRunObservation;
+
+/** The request groups that, under one seed, have had the same run for every settled fault set. */
+final class RequestClass {
+    record Result(Judgement judgement, WholeRunObservation observation) {}
+
+    /** A candidate that is not yet settled, with its results by request group. */
+    record PendingCandidate(int[] set, FaultSet faults, Map<Integer, Result> resultsByGroup) {}
+
+    final long seed;
+    final CandidateGenerator generator;
+    final Map<FaultSet, PendingCandidate> pendingCandidates = new LinkedHashMap<>();
+    /** The attribute tests on which all groups of the class are known to agree. */
+    final Set<SpanKind.AttributeTest> agreedTests = new HashSet<>();
+
+    /** The round of the experiments that the class requests now. */
+    int round = 1;
+
+    private BitSet groups;
+    private BitSet requests;
+
+    RequestClass(long seed, BitSet groups, RequestGroups requestGroups, CandidateGenerator generator) {
+        this.seed = seed;
+        this.generator = generator;
+        this.groups = groups;
+        this.requests = requestGroups.expandGroups(groups);
+    }
+
+    BitSet getGroups() {
+        return groups;
+    }
+
+    BitSet getRequests() {
+        return requests;
+    }
+
+    /** Returns the group whose run stands for the whole class. */
+    int getFirstGroup() {
+        return groups.nextSetBit(0);
+    }
+
+    /** Moves {@code part}, which excludes the first group, to a new class that inherits all that is settled. */
+    RequestClass splitOff(BitSet part, RequestGroups requestGroups) {
+        RequestClass other = new RequestClass(seed, part, requestGroups, generator.copyGenerator());
+        other.round = round + 1;
+        other.agreedTests.addAll(agreedTests);
+        groups = subtractBits(groups, part);
+        requests = subtractBits(requests, other.requests);
+        for (PendingCandidate candidate : pendingCandidates.values()) {
+            Map<Integer, Result> movedResults = new TreeMap<>();
+            part.stream()
+                    .filter(candidate.resultsByGroup()::containsKey)
+                    .forEach(group ->
+                            movedResults.put(group, candidate.resultsByGroup().remove(group)));
+            other.pendingCandidates.put(
+                    candidate.faults(), new PendingCandidate(candidate.set(), candidate.faults(), movedResults));
+        }
+        return other;
+    }
+
+    private static BitSet subtractBits(BitSet bits, BitSet removed) {
+        BitSet difference = (BitSet) bits.clone();
+        difference.andNot(removed);
+        return difference;
+    }
+}
