@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param structured whether {@code internal} spans promise to follow their rule
  * @param attributesTraced whether the run depends on the request only through attribute tests
  * @param spans one tree, in any order
+ * @param nondeterminism set if the target repeated the experiment and the runs differed: a description of the
+ *     difference. Such an answer is neither a pass nor a failure, and the campaign gives no verdict
  */
 public record Evidence(
         @Nullable Boolean passed,
@@ -17,4 +19,16 @@ public record Evidence(
         @Nullable String version,
         boolean structured,
         boolean attributesTraced,
-        List<Span> spans) {}
+        List<Span> spans,
+        @Nullable String nondeterminism) {
+    /** Creates the evidence of a target that saw no nondeterminism. */
+    public Evidence(
+            @Nullable Boolean passed,
+            @Nullable String reason,
+            @Nullable String version,
+            boolean structured,
+            boolean attributesTraced,
+            List<Span> spans) {
+        this(passed, reason, version, structured, attributesTraced, spans, null);
+    }
+}

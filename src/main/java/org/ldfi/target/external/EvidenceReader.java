@@ -1,8 +1,8 @@
 package org.ldfi.target.external;
 
 import static org.ldfi.target.external.JsonValues.expectToken;
-import static org.ldfi.target.external.JsonValues.nextField;
 import static org.ldfi.target.external.JsonValues.readBoolean;
+import static org.ldfi.target.external.JsonValues.readFieldName;
 import static org.ldfi.target.external.JsonValues.readLong;
 import static org.ldfi.target.external.JsonValues.readString;
 import static org.ldfi.target.external.JsonValues.requireField;
@@ -61,15 +61,17 @@ public final class EvidenceReader {
         Boolean passed = null;
         String reason = null;
         String version = null;
+        String nondeterminism = null;
         boolean structured = false;
         boolean attributesTraced = false;
         List<Span> spans = List.of();
-        for (String field = nextField(json); field != null; field = nextField(json)) {
+        for (String field = readFieldName(json); field != null; field = readFieldName(json)) {
             switch (field) {
                 case "id" -> id = readLong(json, field);
                 case "outcome" -> passed = parseOutcome(readString(json, field));
                 case "reason" -> reason = readString(json, field);
                 case "version" -> version = readString(json, field);
+                case "nondeterminism" -> nondeterminism = readString(json, field);
                 case "structured" -> structured = readBoolean(json, field);
                 case "attributes_traced" -> attributesTraced = readBoolean(json, field);
                 case "spans" -> spans = readSpans(json);
@@ -77,7 +79,8 @@ public final class EvidenceReader {
             }
         }
         return new Answer(
-                requireField(id, "id"), new Evidence(passed, reason, version, structured, attributesTraced, spans));
+                requireField(id, "id"),
+                new Evidence(passed, reason, version, structured, attributesTraced, spans, nondeterminism));
     }
 
     private static boolean parseOutcome(String outcome) throws MalformedAnswerException {

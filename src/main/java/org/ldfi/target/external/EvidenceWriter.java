@@ -49,6 +49,7 @@ public final class EvidenceWriter {
         }
         writeOptional(json, "reason", evidence.reason());
         writeOptional(json, "version", evidence.version());
+        writeOptional(json, "nondeterminism", evidence.nondeterminism());
         json.writeBooleanProperty("structured", evidence.structured());
         json.writeBooleanProperty("attributes_traced", evidence.attributesTraced());
         json.writeArrayPropertyStart("spans");

@@ -43,7 +43,7 @@ final class JsonValues {
     }
 
     /** Moves to the value of the next field that is not null, and returns its name, or null at the object's end. */
-    static @Nullable String nextField(JsonParser json) {
+    static @Nullable String readFieldName(JsonParser json) {
         String field = json.nextName();
         while (field != null && json.nextToken() == JsonToken.VALUE_NULL) {
             field = json.nextName();

@@ -1,7 +1,7 @@
 package org.ldfi.target.external;
 
-import static org.ldfi.target.external.JsonValues.nextField;
 import static org.ldfi.target.external.JsonValues.readBoolean;
+import static org.ldfi.target.external.JsonValues.readFieldName;
 import static org.ldfi.target.external.JsonValues.readInt;
 import static org.ldfi.target.external.JsonValues.readLong;
 import static org.ldfi.target.external.JsonValues.readString;
@@ -41,7 +41,7 @@ final class SpanReader {
     /** Reads the object whose opening brace is the parser's current token. */
     static Span readSpan(JsonParser json) throws MalformedAnswerException {
         SpanReader reader = new SpanReader();
-        for (String field = nextField(json); field != null; field = nextField(json)) {
+        for (String field = readFieldName(json); field != null; field = readFieldName(json)) {
             reader.readField(json, field);
         }
         return reader.buildSpan();
