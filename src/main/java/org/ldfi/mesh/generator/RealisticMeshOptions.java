@@ -1,0 +1,57 @@
+package org.ldfi.mesh.generator;
+
+import org.ldfi.model.InputException;
+
+/**
+ * The size and shape of a realistic mesh.
+ *
+ * @param pointCount the approximate number of injection points of the first request with no faults
+ * @param depth the number of nested calls on the longest call path
+ * @param maxFanOut the number of calls in the widest handlers
+ * @param hotPercent the share of calls that go to three hot services
+ * @param defectCount the number of planted defects; with none, no set of three faults fails
+ */
+public record RealisticMeshOptions(
+        int serviceCount, int pointCount, int requestCount, int depth, int maxFanOut, int hotPercent, int defectCount) {
+    public static final int MAX_DEFECT_COUNT = 7;
+    private static final int MIN_SERVICES_BEYOND_DEPTH = 20;
+
+    public RealisticMeshOptions {
+        checkRange("the depth", depth, 3, 50);
+        checkRange("the service count", serviceCount, depth + MIN_SERVICES_BEYOND_DEPTH, 5_000);
+        checkRange("the point count", pointCount, 5 * serviceCount, 200_000);
+        checkRange("the request count", requestCount, 1, 100_000);
+        checkRange("the maximum fan-out", maxFanOut, 4, 1_000);
+        checkRange("the hot percentage", hotPercent, 0, 100);
+        checkRange("the defect count", defectCount, 0, MAX_DEFECT_COUNT);
+    }
+
+    private static void checkRange(String parameter, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new InputException(parameter + " must be from " + min + " to " + max + ", but is " + value);
+        }
+    }
+
+    /** Presets for the depth, the fan-out and the hot services. */
+    public enum Shape {
+        BALANCED(7, 12, 0),
+        HOT(7, 12, 75),
+        WIDE(6, 90, 0),
+        DEEP(25, 12, 0);
+
+        private final int depth;
+        private final int maxFanOut;
+        private final int hotPercent;
+
+        Shape(int depth, int maxFanOut, int hotPercent) {
+            this.depth = depth;
+            this.maxFanOut = maxFanOut;
+            this.hotPercent = hotPercent;
+        }
+
+        public RealisticMeshOptions createOptions(int serviceCount, int pointCount, int requestCount, int defectCount) {
+            return new RealisticMeshOptions(
+                    serviceCount, pointCount, requestCount, depth, maxFanOut, hotPercent, defectCount);
+        }
+    }
+}

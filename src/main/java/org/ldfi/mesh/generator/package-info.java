@@ -1,0 +1,2 @@
+/** Seeded mesh generators: small hostile meshes for differential tests, and large realistic ones for benchmarks. */
+package org.ldfi.mesh.generator;
