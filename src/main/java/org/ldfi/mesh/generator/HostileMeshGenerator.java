@@ -26,7 +26,6 @@ public final class HostileMeshGenerator {
     private static final long ROUTING_SEED = 1;
     private static final int MAX_FAULT_FREE_ATTEMPTS = 9;
     private static final int UNFILTERED_PERCENT = 4;
-    private static final int MAX_FAILING_PERCENT = 40;
 
     private HostileMeshGenerator() {}
 
@@ -34,13 +33,15 @@ public final class HostileMeshGenerator {
     public static Mesh generate(long seed) {
         RandomSource random = new RandomSource(seed);
         boolean isFiltered = !random.drawChance(UNFILTERED_PERCENT);
+        int maxFailingPercent = random.choose(0, 0, 15, 40);
+        int minAttemptCount = random.choose(2, 3, 4, 5);
         while (true) {
             Mesh draft = new HostileMeshBuilder(random).build();
             List<Span> spans = runFirstRequest(new Emulator(draft), draft, FaultSet.EMPTY).spans();
             long attemptCount = spans.stream().filter(span -> span.kind() instanceof SpanKind.Rpc).count();
-            if (attemptCount >= 2 && attemptCount <= MAX_FAULT_FREE_ATTEMPTS) {
+            if (attemptCount >= minAttemptCount && attemptCount <= MAX_FAULT_FREE_ATTEMPTS) {
                 Mesh mesh = addCounterBounds(draft, spans, random);
-                if (!isFiltered || isTolerant(mesh, spans)) {
+                if (!isFiltered || isTolerant(mesh, spans, maxFailingPercent)) {
                     return mesh;
                 }
             }
@@ -74,7 +75,7 @@ public final class HostileMeshGenerator {
     }
 
     /** Returns whether the mesh passes with no faults and with most single crashes and dropped requests. */
-    private static boolean isTolerant(Mesh mesh, List<Span> spansInIdOrder) {
+    private static boolean isTolerant(Mesh mesh, List<Span> spansInIdOrder, int maxFailingPercent) {
         Emulator emulator = new Emulator(mesh);
         Map<Long, String> prefixes = new TreeMap<>();
         Set<Fault> faults = new TreeSet<>();
@@ -87,8 +88,8 @@ public final class HostileMeshGenerator {
             }
             prefixes.put(span.id(), prefix);
         }
-        long failingCount = faults.stream().filter(fault -> !passes(emulator, mesh, FaultSet.of(fault))).count();
-        return passes(emulator, mesh, FaultSet.EMPTY) && failingCount * 100 <= (long) MAX_FAILING_PERCENT * faults.size();
+        int maxFailingCount = maxFailingPercent * faults.size() / 100;
+        return passes(emulator, mesh, FaultSet.EMPTY) && faults.stream().filter(fault -> !passes(emulator, mesh, FaultSet.of(fault))).skip(maxFailingCount).findAny().isEmpty();
     }
 
     private static boolean passes(Emulator emulator, Mesh mesh, FaultSet faults) {

@@ -35,7 +35,7 @@ public record RealisticMeshOptions(
     /** Presets for the depth, the fan-out and the hot services. */
     public enum Shape {
         BALANCED(7, 12, 0),
-        HOT(7, 12, 75),
+        HOT(7, 20, 75),
         WIDE(6, 90, 0),
         DEEP(25, 12, 0);
 

@@ -1,0 +1,2 @@
+/** The {@code ldfi mesh} commands. */
+package org.ldfi.cli.mesh;
