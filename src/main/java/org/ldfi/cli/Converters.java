@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.ldfi.mesh.generator.RealisticMeshOptions;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.InputException;
@@ -31,6 +32,8 @@ final class Converters {
                 .registerConverter(Duration.class, Converters::parseDuration)
                 .registerConverter(Fault.class, adaptParser(Fault::parse))
                 .registerConverter(FaultKind.class, adaptParser(FaultKind::parse))
+                .registerConverter(
+                        RealisticMeshOptions.Shape.class, text -> parseLabel(text, RealisticMeshOptions.Shape.values()))
                 .registerConverter(SearchOptions.Mode.class, text -> parseLabel(text, SearchOptions.Mode.values()))
                 .registerConverter(
                         SearchOptions.Packing.class, text -> parseLabel(text, SearchOptions.Packing.values()));

@@ -1,5 +1,6 @@
 package org.ldfi.cli;
 
+import org.ldfi.cli.mesh.MeshCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             FaultSetsCommand.class,
             ExperimentsCommand.class,
             InitCommand.class,
+            MeshCommand.class,
             CompletionCommand.class,
             HelpCommand.class,
         })

@@ -40,7 +40,8 @@ enum Defect {
             case NARROW_FALLBACK -> {
                 HandlerBuilder.CallDraft call = handler.createCall(leaves.get(0), 2);
                 call.keys.fallbackOn = Set.of(Result.TIMEOUT);
-                handler.addStep(call.setFallback(handler.createCall(leaves.get(1), 2)).build());
+                handler.addStep(
+                        call.setFallback(handler.createCall(leaves.get(1), 2)).build());
             }
             case STALE_FALLBACK -> {
                 HandlerBuilder.CallDraft stale = handler.createCall(leaves.get(2), 1);

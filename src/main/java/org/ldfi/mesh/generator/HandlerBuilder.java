@@ -97,8 +97,10 @@ final class HandlerBuilder {
     }
 
     void addParallel(List<BoundedStep> branches, List<Rule> rules) {
-        Action action = new Action.Parallel(branches.stream().map(BoundedStep::step).toList(), branches.size(), rules);
-        int durationMs = branches.stream().mapToInt(BoundedStep::maxDurationMs).max().orElse(0);
+        Action action =
+                new Action.Parallel(branches.stream().map(BoundedStep::step).toList(), branches.size(), rules);
+        int durationMs =
+                branches.stream().mapToInt(BoundedStep::maxDurationMs).max().orElse(0);
         addStep(new BoundedStep(Step.of("stage-" + steps.size(), action), durationMs));
     }
 

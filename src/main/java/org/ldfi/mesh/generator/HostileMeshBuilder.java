@@ -52,7 +52,9 @@ final class HostileMeshBuilder {
     HostileMeshBuilder(RandomSource random) {
         this.random = random;
         latencyMs = random.choose(1, 1, 1, 2);
-        replicas = IntStream.range(0, random.drawInteger(2, 5)).map(index -> random.choose(1, 2, 2, 3)).toArray();
+        replicas = IntStream.range(0, random.drawInteger(2, 5))
+                .map(index -> random.choose(1, 2, 2, 3))
+                .toArray();
         counters = COUNTERS.subList(0, random.choose(1, 1, 2, 3));
         counterPercent = random.choose(0, 10, 20, 35);
         deadlinePercent = random.choose(0, 10, 25);
@@ -72,12 +74,14 @@ final class HostileMeshBuilder {
                 : entry.build(entry.createCall(target.service(), target.endpoint()));
         Mesh.Telemetry telemetry = random.drawChance(25) ? drawTelemetry() : Mesh.Telemetry.NONE;
         List<Mesh.Service> services = new ArrayList<>();
-        endpointsByService.forEach(
-                (index, endpoints) -> services.add(new Mesh.Service(getServiceName(index), replicas[index], endpoints)));
+        endpointsByService.forEach((index, endpoints) ->
+                services.add(new Mesh.Service(getServiceName(index), replicas[index], endpoints)));
         Set<Result> accepted = random.drawChance(80)
                 ? Expectation.DEFAULT.results()
-                : random.choose(List.of(Set.of(Result.OK), Set.of(Result.OK, Result.DEGRADED, Result.ERROR, Result.TIMEOUT)));
-        return new Mesh(latencyMs, entryStep, new Expectation(accepted, List.of()), drawRequests(), services, telemetry);
+                : random.choose(
+                        List.of(Set.of(Result.OK), Set.of(Result.OK, Result.DEGRADED, Result.ERROR, Result.TIMEOUT)));
+        return new Mesh(
+                latencyMs, entryStep, new Expectation(accepted, List.of()), drawRequests(), services, telemetry);
     }
 
     private static String getServiceName(int index) {
@@ -105,9 +109,14 @@ final class HostileMeshBuilder {
             steps.add(drawStep(MAX_DEPTH - 1, false).value());
         }
         Step report = random.drawChance(45) ? steps.remove(0) : null;
-        List<String> names = endpointsByService.keySet().stream().map(HostileMeshBuilder::getServiceName).toList();
+        List<String> names = endpointsByService.keySet().stream()
+                .map(HostileMeshBuilder::getServiceName)
+                .toList();
         return new Mesh.Telemetry(
-                steps.stream().map(step -> new Mesh.Export(random.chooseNonEmptySubset(names), step)).toList(), report);
+                steps.stream()
+                        .map(step -> new Mesh.Export(random.chooseNonEmptySubset(names), step))
+                        .toList(),
+                report);
     }
 
     private Callee chooseCallee(int depth) {
@@ -131,7 +140,8 @@ final class HostileMeshBuilder {
             steps.add(decorateStep(new StepBuilder(null), drawIncrement(), depth, false));
         }
         int computeMs = random.choose(0, 1, 1, 2, 3);
-        int durationMs = computeMs + steps.stream().mapToInt(step -> step.timing().durationMs()).sum();
+        int durationMs = computeMs
+                + steps.stream().mapToInt(step -> step.timing().durationMs()).sum();
         int serviceIndex = random.drawInteger(0, replicas.length - 1);
         String name = "e" + callees.size();
         endpointsByService
@@ -186,7 +196,10 @@ final class HostileMeshBuilder {
     private Timed<Action> drawParallel(int depth) {
         List<Timed<Step>> branches = drawSteps(depth, random.choose(2, 2, 3, 4));
         int minSuccess = random.drawChance(50) ? branches.size() : random.drawInteger(0, branches.size());
-        int durationMs = branches.stream().mapToInt(step -> step.timing().durationMs()).max().orElse(0);
+        int durationMs = branches.stream()
+                .mapToInt(step -> step.timing().durationMs())
+                .max()
+                .orElse(0);
         return new Timed<>(
                 new Action.Parallel(getValues(branches), minSuccess, drawRules(branches)),
                 new Timing(durationMs, chooseDelay(branches)));
@@ -197,7 +210,8 @@ final class HostileMeshBuilder {
     }
 
     private Timed<Action> drawCall(StepBuilder step, Callee callee, int attempts) {
-        Timing roundTrip = new Timing(callee.timing().durationMs() + 2 * latencyMs, callee.timing().delayMs());
+        Timing roundTrip = new Timing(
+                callee.timing().durationMs() + 2 * latencyMs, callee.timing().delayMs());
         step.attempts = attempts;
         step.timeoutMs = drawTimeLimit(roundTrip);
         if (attempts > 1) {
@@ -238,8 +252,8 @@ final class HostileMeshBuilder {
         if (random.drawChance(isFallback ? 35 : 10)) {
             step.when = new Condition.AttributeIn(random.choose(ATTRIBUTES), random.chooseNonEmptySubset(VALUES));
         } else if (random.drawChance(counterPercent)) {
-            step.when =
-                    new Condition.CounterComparison(random.choose(counters), random.choose(1, 1, 2), random.drawChance(60));
+            step.when = new Condition.CounterComparison(
+                    random.choose(counters), random.choose(1, 1, 2), random.drawChance(60));
         }
         if (random.drawChance(deadlinePercent)) {
             if (random.drawChance(30)) {
@@ -253,7 +267,8 @@ final class HostileMeshBuilder {
             Timed<Step> fallback = drawStep(depth, true);
             step.fallback = fallback.value();
             step.fallbackOn = random.drawChance(25) ? drawResults() : Result.FAILURES;
-            timing = new Timing(timing.durationMs(), timing.delayMs() + fallback.timing().durationMs());
+            timing = new Timing(
+                    timing.durationMs(), timing.delayMs() + fallback.timing().durationMs());
         }
         if (random.drawChance(30)) {
             step.mapFailures(random.choose(List.of(Result.OK, Result.DEGRADED, Result.DEGRADED)));
@@ -284,7 +299,8 @@ final class HostileMeshBuilder {
     }
 
     private Set<Result> drawResults() {
-        return Result.copySet(random.chooseNonEmptySubset(random.drawChance(25) ? RESULTS : RESULTS.subList(1, RESULTS.size())));
+        return Result.copySet(
+                random.chooseNonEmptySubset(random.drawChance(25) ? RESULTS : RESULTS.subList(1, RESULTS.size())));
     }
 
     private int chooseDelay(List<Timed<Step>> steps) {

@@ -37,8 +37,11 @@ public final class HostileMeshGenerator {
         int minAttemptCount = random.choose(2, 3, 4, 5);
         while (true) {
             Mesh draft = new HostileMeshBuilder(random).build();
-            List<Span> spans = runFirstRequest(new Emulator(draft), draft, FaultSet.EMPTY).spans();
-            long attemptCount = spans.stream().filter(span -> span.kind() instanceof SpanKind.Rpc).count();
+            List<Span> spans =
+                    runFirstRequest(new Emulator(draft), draft, FaultSet.EMPTY).spans();
+            long attemptCount = spans.stream()
+                    .filter(span -> span.kind() instanceof SpanKind.Rpc)
+                    .count();
             if (attemptCount >= minAttemptCount && attemptCount <= MAX_FAULT_FREE_ATTEMPTS) {
                 Mesh mesh = addCounterBounds(draft, spans, random);
                 if (!isFiltered || isTolerant(mesh, spans, maxFailingPercent)) {
@@ -89,7 +92,12 @@ public final class HostileMeshGenerator {
             prefixes.put(span.id(), prefix);
         }
         int maxFailingCount = maxFailingPercent * faults.size() / 100;
-        return passes(emulator, mesh, FaultSet.EMPTY) && faults.stream().filter(fault -> !passes(emulator, mesh, FaultSet.of(fault))).skip(maxFailingCount).findAny().isEmpty();
+        return passes(emulator, mesh, FaultSet.EMPTY)
+                && faults.stream()
+                        .filter(fault -> !passes(emulator, mesh, FaultSet.of(fault)))
+                        .skip(maxFailingCount)
+                        .findAny()
+                        .isEmpty();
     }
 
     private static boolean passes(Emulator emulator, Mesh mesh, FaultSet faults) {

@@ -49,7 +49,8 @@ public final class RealisticMeshGenerator {
     }
 
     private Mesh buildMesh() {
-        List<Defect> serviceDefects = defects.stream().filter(defect -> defect != Defect.WEAK_EXPORT).toList();
+        List<Defect> serviceDefects =
+                defects.stream().filter(defect -> defect != Defect.WEAK_EXPORT).toList();
         int nodeCount = options.serviceCount() - TELEMETRY_SERVICE_COUNT - serviceDefects.size();
         // An attempt offers two points, and a service about three instances.
         int callCount = (options.pointCount() - 3 * options.serviceCount()) / 2;
@@ -60,7 +61,9 @@ public final class RealisticMeshGenerator {
         HandlerBuilder gateway = new HandlerBuilder(random, "gateway");
         addCalls(gateway, topology.getCallees(nodeCount - 1), true, true);
         // The side effect comes last, so that the other defects end an attempt before it.
-        serviceDefects.stream().filter(defect -> defect != Defect.DOUBLE_CHARGE).forEach(defect -> plantDefect(gateway, defect));
+        serviceDefects.stream()
+                .filter(defect -> defect != Defect.DOUBLE_CHARGE)
+                .forEach(defect -> plantDefect(gateway, defect));
         List<Expectation.CounterBound> bounds = new ArrayList<>();
         if (defects.contains(Defect.DOUBLE_CHARGE)) {
             plantDefect(gateway, Defect.DOUBLE_CHARGE);
@@ -155,7 +158,8 @@ public final class RealisticMeshGenerator {
                 .toList();
         HandlerBuilder handler = new HandlerBuilder(random, defect.getServiceName());
         defect.addSteps(handler, leaves, CONDITIONS.get(0));
-        gateway.addStep(gateway.createCall(handler.build(REDUNDANCY, true, services), REDUNDANCY).build());
+        gateway.addStep(gateway.createCall(handler.build(REDUNDANCY, true, services), REDUNDANCY)
+                .build());
     }
 
     private Mesh.Telemetry buildTelemetry(HandlerBuilder client) {
@@ -171,7 +175,8 @@ public final class RealisticMeshGenerator {
                     .toList();
             exports.add(new Mesh.Export(names, export.build().step()));
         }
-        return new Mesh.Telemetry(exports, client.createCall(beacon, REDUNDANCY).build().step());
+        return new Mesh.Telemetry(
+                exports, client.createCall(beacon, REDUNDANCY).build().step());
     }
 
     private List<Request> drawRequests() {

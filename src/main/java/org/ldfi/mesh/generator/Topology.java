@@ -74,7 +74,8 @@ final class Topology {
         for (int node = 0; node < getNodeCount() - 1; node++) {
             int level = levels[node];
             int callerCount = levelStarts[level + 2] - levelStarts[level + 1];
-            callees.get(levelStarts[level + 1] + (node - levelStarts[level]) % callerCount).add(node);
+            callees.get(levelStarts[level + 1] + (node - levelStarts[level]) % callerCount)
+                    .add(node);
         }
         countPaths();
     }
@@ -82,7 +83,9 @@ final class Topology {
     private void addWideServices(int callCount) {
         for (int index = 0; index < WIDE_SERVICE_COUNT; index++) {
             List<Integer> calls = callees.get(random.drawInteger(getLeafCount(), getNodeCount() - 2));
-            for (long remaining = callCount - getCallCount(); remaining > 0 && calls.size() < options.maxFanOut(); remaining--) {
+            for (long remaining = callCount - getCallCount();
+                    remaining > 0 && calls.size() < options.maxFanOut();
+                    remaining--) {
                 calls.add(chooseCallee(getLeafCount()));
             }
             countPaths();
