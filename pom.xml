@@ -223,6 +223,7 @@
           <argLine>-Xmx2g</argLine>
           <systemPropertyVariables>
             <ldfi.jar>${project.build.directory}/ldfi.jar</ldfi.jar>
+            <ldfi.archive>${project.build.directory}/ldfi-${project.version}.tar.gz</ldfi.archive>
           </systemPropertyVariables>
         </configuration>
         <executions>
@@ -279,6 +280,28 @@
                   </manifestEntries>
                 </transformer>
               </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.7.1</version>
+        <executions>
+          <execution>
+            <!-- Not in the package phase, so that ./ldfi does not wait for it. -->
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>ldfi-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+              <descriptors>
+                <descriptor>packaging/assembly.xml</descriptor>
+              </descriptors>
             </configuration>
           </execution>
         </executions>

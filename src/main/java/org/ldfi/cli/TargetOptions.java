@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments that choose a target. The mesh file follows the command's own positional parameters. */
 public final class TargetOptions {
-    @Parameters(index = "0+", arity = "0..1", paramLabel = "MESH", description = "A mesh file, for the emulator.")
+    @Parameters(index = "+", arity = "0..1", paramLabel = "MESH", description = "A mesh file, for the emulator.")
     private @Nullable Path meshFile;
 
     @Option(
