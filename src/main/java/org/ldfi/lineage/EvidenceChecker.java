@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
@@ -15,6 +16,8 @@ import org.ldfi.model.TraceNode;
 public final class EvidenceChecker {
     private static final String NO_ANSWER = "the target repeatedly gave no usable answer";
 
+    private static final String NONDETERMINISTIC = "the target is not deterministic: ";
+
     private EvidenceChecker() {}
 
     public static CheckedEvidence checkEvidence(Experiment experiment, Evidence evidence) {
@@ -22,7 +25,12 @@ public final class EvidenceChecker {
         SpanNode root = tree.getRoot();
         SpanTree.Problem problem = findProblem(evidence, tree);
         Judgement judgement;
-        if (problem != null) {
+        if (evidence.nondeterminism() != null) {
+            Cause cause = new Cause(Outcome.MISSING_EVIDENCE, "", "target", "nondeterministic");
+            String reason = NONDETERMINISTIC + evidence.nondeterminism();
+            judgement = new Judgement(
+                    cause.kind(), reason, tree.getDigest(), cause, evidence.version(), evidence.nondeterminism());
+        } else if (problem != null) {
             Cause cause = findMissingEvidenceCause(evidence, root, problem);
             judgement = createJudgement(cause, describeProblem(evidence, problem), tree, evidence);
         } else if (Objects.requireNonNull(root).getResult().equals(Results.PASS)) {
@@ -34,9 +42,13 @@ public final class EvidenceChecker {
         return new CheckedEvidence(judgement, root);
     }
 
-    /** The same checks as a {@link RunJudge}. */
+    /** The same checks as a {@link RunJudge}. A target that reports nondeterminism is an {@link InputException}. */
     public static RunJudge.JudgedRun judgeRun(Experiment experiment, Evidence evidence) {
         CheckedEvidence checked = checkEvidence(experiment, evidence);
+        if (evidence.nondeterminism() != null) {
+            throw new InputException("fault set [" + experiment.faults() + "]: "
+                    + checked.judgement().reason());
+        }
         return new RunJudge.JudgedRun(
                 checked.judgement().outcome() == Outcome.PASS,
                 () -> InjectionPoints.collectPoints(Objects.requireNonNull(checked.root()), point -> true));

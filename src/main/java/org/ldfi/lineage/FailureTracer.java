@@ -72,8 +72,11 @@ final class FailureTracer {
                 return createCause(SpanNames.getCallName(node.getName()), "no attempt succeeded");
             }
             service = SpanNames.getServiceName(rpc.instance());
-            step = children.get(0).getName();
-            return enterChild(children.get(0));
+            // A derived handler span does not keep its name.
+            step = "handler";
+            node = children.get(0);
+            path.add(node);
+            return null;
         }
         if (node.getKind() instanceof SpanKind.Deadline
                 && result.equals(Results.TIMEOUT)

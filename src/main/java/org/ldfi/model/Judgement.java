@@ -9,13 +9,24 @@ import org.jspecify.annotations.Nullable;
  * @param evidenceDigest independent of span ids and span order
  * @param cause null for a pass
  * @param targetVersion the version that the target reported, if any
+ * @param nondeterminism the target's own report that its runs differ; the run then neither passes nor gives a finding
  */
 public record Judgement(
         Outcome outcome,
         String reason,
         long evidenceDigest,
         @Nullable Cause cause,
-        @Nullable String targetVersion) {
+        @Nullable String targetVersion,
+        @Nullable String nondeterminism) {
+    public Judgement(
+            Outcome outcome,
+            String reason,
+            long evidenceDigest,
+            @Nullable Cause cause,
+            @Nullable String targetVersion) {
+        this(outcome, reason, evidenceDigest, cause, targetVersion, null);
+    }
+
     /** Returns whether {@code other} has the same outcome, reason and evidence digest, as a repeated run must. */
     public boolean agreesWith(Judgement other) {
         return outcome == other.outcome && evidenceDigest == other.evidenceDigest && reason.equals(other.reason);

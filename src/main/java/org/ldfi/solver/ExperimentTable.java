@@ -109,6 +109,11 @@ final class ExperimentTable {
 
     private static Judgement replaceDigest(Judgement judgement, long digest) {
         return new Judgement(
-                judgement.outcome(), judgement.reason(), digest, judgement.cause(), judgement.targetVersion());
+                judgement.outcome(),
+                judgement.reason(),
+                digest,
+                judgement.cause(),
+                judgement.targetVersion(),
+                judgement.nondeterminism());
     }
 }

@@ -278,6 +278,10 @@ public final class Search {
     }
 
     private @Nullable String findDisagreement(int row, Judgement judgement) {
+        if (judgement.nondeterminism() != null) {
+            return "the target is not deterministic under " + describeExperiment(experiments.getExperiment(row)) + ": "
+                    + judgement.nondeterminism();
+        }
         if (targetVersion == null) {
             targetVersion = judgement.targetVersion();
         } else if (judgement.targetVersion() != null && !targetVersion.equals(judgement.targetVersion())) {

@@ -247,6 +247,9 @@ public final class SolverCodec {
         if (judgement.cause() != null) {
             builder.setCause(encodeCause(judgement.cause()));
         }
+        if (judgement.nondeterminism() != null) {
+            builder.setNondeterminism(judgement.nondeterminism());
+        }
         if (judgement.targetVersion() != null) {
             builder.setTargetVersion(judgement.targetVersion());
         }
@@ -259,7 +262,8 @@ public final class SolverCodec {
                 message.getReason(),
                 message.getEvidenceDigest(),
                 message.hasCause() ? decodeCause(message.getCause()) : null,
-                message.hasTargetVersion() ? message.getTargetVersion() : null);
+                message.hasTargetVersion() ? message.getTargetVersion() : null,
+                message.hasNondeterminism() ? message.getNondeterminism() : null);
     }
 
     public static CauseMessage encodeCause(Cause cause) {
