@@ -1,0 +1,93 @@
+package org.ldfi.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.mesh.generator.HostileMeshGenerator;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.Target;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.target.meshfile.MeshFile;
+
+/** One campaign on a hostile mesh. {@code seed} chooses the schedule and the opaque spans. */
+public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opacity opacity) {
+    /** The sizes of a case that agreed with the oracle. */
+    public record Summary(long experimentCount, long oracleExperimentCount, long failingSetCount, boolean fellBack) {}
+
+    private static final List<String> EXCLUDED_GLOBS = List.of("*@2", "*@1/*", "crash:*.0", "drop-response:*/*", "*@2/*");
+
+    /** Derives the mesh, the options and the opacity from {@code seed}. */
+    public static DifferentialCase generateCase(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Mesh mesh = HostileMeshGenerator.generate(seed);
+        int maxFaults = pickValue(random, List.of(1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4));
+        SearchOptions options = new OptionsBuilder(mesh.requests(), maxFaults)
+                .setMaxCrashes(random.nextInt(8) == 0 ? random.nextInt(maxFaults) : maxFaults)
+                .setSeeds(random.nextInt(8) == 0 ? List.of(1L, (long) random.nextInt(2, 100)) : List.of(1L))
+                .setFilter(random.nextInt(4) == 0 ? generateFilter(random) : FaultFilter.DEFAULT)
+                .setMode(random.nextInt(8) == 0 ? SearchOptions.Mode.WHOLE_RUN : SearchOptions.Mode.GUARDED)
+                .setPacking(pickValue(random, List.of(SearchOptions.Packing.values())))
+                .setConfirmCount(pickValue(random, List.of(1, 1, 1, 1, 1, 1, 3, Integer.MAX_VALUE)))
+                // Without an audit, nothing can repair a wrong derivation.
+                .setAuditCount(pickValue(random, List.of(0, 0, 5, 100)))
+                .setWorkerCount(pickValue(random, List.of(1, 4, 16, 200)))
+                .build();
+        Opacity opacity = random.nextInt(3) == 0 ? pickValue(random, List.of(Opacity.values())) : Opacity.TRANSPARENT;
+        return new DifferentialCase(seed, mesh, options, opacity);
+    }
+
+    public DifferentialCase withOpacity(Opacity newOpacity) {
+        return new DifferentialCase(seed, mesh, options, newOpacity);
+    }
+
+    /** Runs the search and the oracle, and throws an {@link AssertionError} on any difference. */
+    public Summary checkCase() {
+        Emulator emulator = new Emulator(mesh);
+        Target target = opacity.wrapTarget(emulator, seed);
+        OracleAnswers answers = new OracleAnswers(emulator, options);
+        Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
+        SimulatedCampaign campaign = new SimulatedCampaign(search, () -> target, seed);
+        int[] checkedSize = {-1};
+        campaign.runToEnd(unused -> {
+            if (search.getCompleteSize() != checkedSize[0]) {
+                checkedSize[0] = search.getCompleteSize();
+                answers.assertEqualSets(search);
+            }
+        });
+        if (opacity == Opacity.TRANSPARENT) {
+            assertThat(search.getNotices()).as("notices about a target that keeps every promise").isEmpty();
+        }
+        assertThat(search.getStatus()).as("status with notices %s", search.getNotices()).isEqualTo(Search.Status.COMPLETE);
+        answers.assertEqualSets(search);
+        SearchAssertions.assertFindingsReplay(search, target);
+        SearchAssertions.assertCausesMatchRuns(search, target);
+        if (seed % 4 == 0) {
+            SearchAssertions.assertReplicaAgrees(search, campaign.getAppliedResults());
+        }
+        return new Summary(search.getExperimentCount(), answers.getExperimentCount(), answers.getSetCount(), search.getMode() != options.mode());
+    }
+
+    /** Returns the seed, the options and the mesh file. */
+    public String describeCase() {
+        return "seed " + seed + ", " + opacity + ", " + options + "\n" + MeshFile.formatYaml(mesh);
+    }
+
+    private static FaultFilter generateFilter(SplittableRandom random) {
+        List<FaultKind> kinds = new ArrayList<>(FaultKind.DEFAULTS);
+        for (int count = random.nextInt(3); count > 0; count--) {
+            kinds.remove(random.nextInt(kinds.size()));
+        }
+        List<String> include = random.nextInt(4) == 0 ? List.of("crash:*", "*@1") : List.of();
+        return new FaultFilter(kinds, include, random.nextBoolean() ? List.of(pickValue(random, EXCLUDED_GLOBS)) : List.of());
+    }
+
+    private static <T> T pickValue(SplittableRandom random, List<T> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+}

@@ -1,0 +1,52 @@
+package org.ldfi.differential;
+
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+import org.ldfi.model.Target;
+
+/** Ways to promise less than the emulator does. A wrapped target stays honest, so the answer must not change. */
+public enum Opacity {
+    TRANSPARENT,
+    /** A quarter of the internal spans, chosen by name, are opaque. */
+    OPAQUE_SPANS,
+    /** The same spans are opaque in some runs only. */
+    SOMETIMES_OPAQUE_SPANS,
+    /** A third of the rpc spans have no input, which makes their handlers opaque. */
+    NO_INPUT,
+    NO_GROUPS,
+    /** Span ids are not indexes, and the spans are in reverse order. */
+    REORDERED_SPANS,
+    UNSTRUCTURED,
+    ATTRIBUTES_UNTRACED;
+
+    /** Returns {@code target} with this opacity. {@code seed} chooses the spans. */
+    public Target wrapTarget(Target target, long seed) {
+        return experiment -> {
+            Evidence evidence = target.run(experiment);
+            return switch (this) {
+                case TRANSPARENT -> evidence;
+                case OPAQUE_SPANS -> EvidenceEdits.editSpans(evidence, span -> makeOpaque(span, seed));
+                case SOMETIMES_OPAQUE_SPANS ->
+                    EvidenceEdits.editSpans(evidence, span -> span.result().equals("ok") ? span : makeOpaque(span, seed));
+                case NO_INPUT -> EvidenceEdits.editSpans(evidence, span -> removeInput(span, seed));
+                case NO_GROUPS -> EvidenceEdits.editSpans(evidence, span -> EvidenceEdits.withGroup(span, null));
+                case REORDERED_SPANS -> EvidenceEdits.reorderSpans(evidence);
+                case UNSTRUCTURED -> EvidenceEdits.withPromises(evidence, false, evidence.attributesTraced());
+                case ATTRIBUTES_UNTRACED -> EvidenceEdits.withPromises(evidence, evidence.structured(), false);
+            };
+        };
+    }
+
+    private static Span makeOpaque(Span span, long seed) {
+        return span.kind() instanceof SpanKind.Internal internal && EvidenceEdits.isChosen(span.name(), seed, 4)
+                ? EvidenceEdits.withKind(span, new SpanKind.Internal(internal.input(), true))
+                : span;
+    }
+
+    private static Span removeInput(Span span, long seed) {
+        return span.kind() instanceof SpanKind.Rpc && EvidenceEdits.isChosen(span.name(), seed, 3)
+                ? EvidenceEdits.withInput(span, null)
+                : span;
+    }
+}

@@ -1,0 +1,76 @@
+package org.ldfi.differential;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.model.Target;
+import org.ldfi.oracle.ExhaustiveSearch;
+import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchOptions;
+
+/** The oracle's minimal failing sets for every seed and request of a campaign. */
+public final class OracleAnswers {
+    private static final int MAX_LISTED_SETS = 5;
+
+    private record Scope(long seed, Request request) {}
+
+    private final SearchOptions options;
+    private final Map<Scope, List<FaultSet>> setsByScope = new HashMap<>();
+    private long experimentCount;
+
+    public OracleAnswers(Target target, SearchOptions options) {
+        this.options = options;
+        ExhaustiveSearch oracle = new ExhaustiveSearch(
+                () -> target, EvidenceChecker::judgeRun, options.filter(), options.maxFaults(), options.maxCrashes(), 1);
+        for (long seed : options.seeds()) {
+            for (Request request : new HashSet<>(options.requests())) {
+                ExhaustiveSearch.Answer answer = oracle.findFailingSets(seed, request);
+                setsByScope.put(new Scope(seed, request), answer.failingSets());
+                experimentCount += answer.experimentCount();
+            }
+        }
+    }
+
+    public long getExperimentCount() {
+        return experimentCount;
+    }
+
+    public long getSetCount() {
+        return setsByScope.values().stream().mapToLong(List::size).sum();
+    }
+
+    /** Throws an {@link AssertionError} unless the search's sets up to its complete size are the oracle's, in order. */
+    public void assertEqualSets(Search search) {
+        int size = search.getCompleteSize();
+        for (long seed : options.seeds()) {
+            for (int index = 0; index < options.requests().size(); index++) {
+                Request request = options.requests().get(index);
+                List<FaultSet> expected = setsByScope.get(new Scope(seed, request)).stream()
+                        .filter(set -> set.size() <= size)
+                        .toList();
+                List<FaultSet> actual = search.streamFailingSets(seed, index)
+                        .map(FailingSet::faults)
+                        .filter(set -> set.size() <= size || size == options.maxFaults())
+                        .toList();
+                if (!actual.equals(expected)) {
+                    throw new AssertionError(String.format(
+                            "complete up to %d, but for seed %d and request %d %s the search has %d sets and the oracle %d;"
+                                    + " missing: %s; extra: %s",
+                            size, seed, index, request.attributes(), actual.size(), expected.size(),
+                            subtractSets(expected, actual), subtractSets(actual, expected)));
+                }
+            }
+        }
+    }
+
+    private static List<FaultSet> subtractSets(List<FaultSet> sets, List<FaultSet> removed) {
+        Set<FaultSet> removedSets = new HashSet<>(removed);
+        return sets.stream().filter(set -> !removedSets.contains(set)).sorted().limit(MAX_LISTED_SETS).toList();
+    }
+}

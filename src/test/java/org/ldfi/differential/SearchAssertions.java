@@ -1,0 +1,74 @@
+package org.ldfi.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
+import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.Finding;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.TaskResult;
+
+/** Properties that every finished search has. */
+public final class SearchAssertions {
+    private SearchAssertions() {}
+
+    /** Each finding replays, and counts exactly its own listed sets. */
+    public static void assertFindingsReplay(Search search, Target target) {
+        for (Finding finding : search.getFindings()) {
+            Experiment experiment = finding.experiment();
+            assertThat(judgeExperiment(target, experiment)).as("replay of %s", experiment).isEqualTo(finding.judgement());
+            assertThat(search.streamFailingSets(experiment.seed(), finding.requestIndex())
+                            .filter(set -> set.findingId().equals(finding.id()))
+                            .map(set -> set.faults())
+                            .sorted())
+                    .as("sets of %s", finding)
+                    .hasSize((int) finding.faultSetCount())
+                    .startsWith(experiment.faults());
+        }
+    }
+
+    /** Each listed set, predicted or not, fails with the cause of its finding for the last of its requests. */
+    public static void assertCausesMatchRuns(Search search, Target target) {
+        search.streamFailingSets().forEach(set -> {
+            Experiment experiment = new Experiment(
+                    set.seed(), search.getOptions().requests().get(set.requests().length() - 1), set.faults());
+            Judgement judgement = judgeExperiment(target, experiment);
+            if (judgement.cause() == null || !Finding.computeId(judgement.cause()).equals(set.findingId())) {
+                throw new AssertionError(experiment + " ran with " + judgement.cause() + ", but is listed under "
+                        + search.getFindings().stream()
+                                .filter(finding -> finding.id().equals(set.findingId()))
+                                .map(Finding::cause)
+                                .toList());
+            }
+        });
+    }
+
+    /** A second coordinator that applies the same results reaches the same state. */
+    public static void assertReplicaAgrees(Search search, List<TaskResult> results) {
+        Search replica = new Search(search.getOptions(), Search.UNLIMITED_EXPERIMENTS);
+        results.forEach(replica::applyResult);
+        assertThat(replica.getProgress()).as("the replica's progress").isEqualTo(search.getProgress());
+        assertThat(replica.getFindings()).as("the replica's findings").isEqualTo(search.getFindings());
+        assertThat(replica.getDeltas(0, replica.getLineageVersion()).equals(search.getDeltas(0, search.getLineageVersion())))
+                .as("the replica has equal deltas")
+                .isTrue();
+        List<CountedExperiment> counted = search.streamExperiments(0).toList();
+        assertThat(replica.streamExperiments(0).toList().equals(counted)).as("the replica has equal experiments").isTrue();
+        assertThat(counted.stream().map(CountedExperiment::experiment).distinct().count())
+                .as("distinct counted experiments")
+                .isEqualTo(search.getExperimentCount());
+    }
+
+    public static Judgement judgeExperiment(Target target, Experiment experiment) {
+        try {
+            return EvidenceChecker.checkEvidence(experiment, target.run(experiment)).judgement();
+        } catch (TargetException exception) {
+            return EvidenceChecker.judgeTargetFailure(exception.getMessage());
+        }
+    }
+}

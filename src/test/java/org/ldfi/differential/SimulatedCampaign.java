@@ -1,0 +1,92 @@
+package org.ldfi.differential;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.ldfi.model.Target;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.Task;
+import org.ldfi.solver.TaskResult;
+
+/**
+ * Runs a search on one thread under a seeded, adversarial schedule: tasks run out of priority order and twice, on workers
+ * whose lineage is stale or rebuilt, and results arrive late, out of order and twice.
+ */
+public final class SimulatedCampaign {
+    private static final int[] CONCURRENCY_LEVELS = {1, 3, 16, 200};
+    private static final long[] EXPERIMENT_DURATIONS_MS = {0, 36_000};
+
+    private final Search search;
+    private final Supplier<Target> targets;
+    private final SplittableRandom random;
+    private final int concurrency;
+    private final long experimentMs;
+    private final SearchWorker[] workers;
+    private final TaskQueue queue = new TaskQueue();
+    private final List<TaskResult> undeliveredResults = new ArrayList<>();
+    private final List<TaskResult> appliedResults = new ArrayList<>();
+
+    public SimulatedCampaign(Search search, Supplier<Target> targets, long scheduleSeed) {
+        this.search = search;
+        this.targets = targets;
+        random = new SplittableRandom(scheduleSeed);
+        concurrency = CONCURRENCY_LEVELS[random.nextInt(CONCURRENCY_LEVELS.length)];
+        experimentMs = EXPERIMENT_DURATIONS_MS[random.nextInt(EXPERIMENT_DURATIONS_MS.length)];
+        workers = new SearchWorker[1 + random.nextInt(3)];
+        search.setTaskListener(queue);
+    }
+
+    /** Runs until the search stops and every result has arrived. {@code observer} is called after each result. */
+    public void runToEnd(Consumer<Search> observer) {
+        while (search.getStatus() == Search.Status.RUNNING || !undeliveredResults.isEmpty()) {
+            boolean canDispatch = search.getStatus() == Search.Status.RUNNING && !queue.isEmpty();
+            if (canDispatch && undeliveredResults.size() < concurrency) {
+                dispatchTask(random.nextInt(10) == 0 ? queue.takeLast() : queue.takeFirst());
+            } else if (!undeliveredResults.isEmpty()) {
+                deliverResult();
+                observer.accept(search);
+            } else {
+                throw new AssertionError("the search is running with no open task: " + search.getProgress());
+            }
+        }
+    }
+
+    /** Returns every result that the search got, in order. */
+    public List<TaskResult> getAppliedResults() {
+        return appliedResults;
+    }
+
+    private void dispatchTask(Task task) {
+        do {
+            TaskResult result = TaskExecutor.executeTask(prepareWorker(task), targets, task, experimentMs);
+            undeliveredResults.add(SolverCodec.decodeResult(SolverCodec.encodeResult(result)));
+        } while (random.nextInt(20) == 0);
+    }
+
+    private SearchWorker prepareWorker(Task task) {
+        int index = random.nextInt(workers.length);
+        if (workers[index] == null || random.nextInt(200) == 0) {
+            workers[index] = new SearchWorker(search.getOptions());
+        }
+        SearchWorker worker = workers[index];
+        int version = random.nextInt(task.lineageVersion(), search.getLineageVersion() + 1);
+        if (version > worker.getLineageVersion()) {
+            int fromVersion = Math.max(0, worker.getLineageVersion() - random.nextInt(3));
+            worker.mergeDeltas(fromVersion, search.getDeltas(fromVersion, version));
+        }
+        return worker;
+    }
+
+    private void deliverResult() {
+        int lastIndex = undeliveredResults.size() - 1;
+        Collections.swap(undeliveredResults, random.nextInt(lastIndex + 1), lastIndex);
+        TaskResult result = random.nextInt(10) == 0 ? undeliveredResults.get(lastIndex) : undeliveredResults.remove(lastIndex);
+        appliedResults.add(result);
+        search.applyResult(result);
+    }
+}
