@@ -73,21 +73,28 @@ public final class CampaignBenchmark implements Callable<Integer> {
     @Option(names = "--experiment-ms", description = "The duration that each result claims, for --pack auto.")
     private long experimentMs = 36_000;
 
-    @Option(names = "--expected", description = "The sets of seed 1 and request 0. Lines above --max-faults are ignored.")
+    @Option(
+            names = "--expected",
+            description = "The sets of seed 1 and request 0. Lines above --max-faults are ignored.")
     private Path expectedFile;
 
     private int printedSize = -1;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new CampaignBenchmark()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+        System.exit(new CommandLine(new CampaignBenchmark())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
     }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Mesh mesh = MeshFile.read(meshFile);
         Target target = opacity.wrapTarget(new Emulator(mesh), 1);
-        List<FaultKind> kinds = faultKinds == null ? FaultKind.DEFAULTS : faultKinds.stream().map(FaultKind::parse).toList();
-        SearchOptions options = new OptionsBuilder(mesh.requests().stream().limit(requestCount).toList(), maxFaults)
+        List<FaultKind> kinds = faultKinds == null
+                ? FaultKind.DEFAULTS
+                : faultKinds.stream().map(FaultKind::parse).toList();
+        SearchOptions options = new OptionsBuilder(
+                        mesh.requests().stream().limit(requestCount).toList(), maxFaults)
                 .setFilter(new FaultFilter(kinds, include, List.of()))
                 .setMode(mode)
                 .setPacking(packing)
@@ -124,7 +131,10 @@ public final class CampaignBenchmark implements Callable<Integer> {
                 statistics.jobNanos() / 1e9,
                 statistics.applyNanos() / 1e9,
                 statistics.resultBytes() / 1024,
-                search.getDeltas(0, search.getLineageVersion()).stream().mapToLong(delta -> delta.size()).sum() / 1024);
+                search.getDeltas(0, search.getLineageVersion()).stream()
+                                .mapToLong(delta -> delta.size())
+                                .sum()
+                        / 1024);
     }
 
     private static void printSummary(Search search) {
@@ -132,7 +142,11 @@ public final class CampaignBenchmark implements Callable<Integer> {
                 .collect(Collectors.groupingBy(CountedExperiment::purpose, TreeMap::new, Collectors.counting()));
         System.out.printf(
                 "%s, %s, %d request classes, %d findings, experiments %s%n",
-                search.getStatus(), search.getMode(), search.getRequestClasses().size(), search.getFindings().size(), countsByPurpose);
+                search.getStatus(),
+                search.getMode(),
+                search.getRequestClasses().size(),
+                search.getFindings().size(),
+                countsByPurpose);
         search.getNotices().forEach(notice -> System.out.println("notice: " + notice));
         for (Finding finding : search.getFindings()) {
             System.out.printf(
@@ -151,9 +165,12 @@ public final class CampaignBenchmark implements Callable<Integer> {
         List<String> expected = Files.readAllLines(expectedFile).stream()
                 .filter(line -> line.split(" ").length <= maxFaults)
                 .toList();
-        List<String> actual = search.streamFailingSets(1, 0).map(set -> set.faults().toString()).toList();
+        List<String> actual = search.streamFailingSets(1, 0)
+                .map(set -> set.faults().toString())
+                .toList();
         boolean isEqual = actual.equals(expected);
-        System.out.printf("%d sets, %d expected: %s%n", actual.size(), expected.size(), isEqual ? "equal" : "DIFFERENT");
+        System.out.printf(
+                "%d sets, %d expected: %s%n", actual.size(), expected.size(), isEqual ? "equal" : "DIFFERENT");
         printAbsentLines("missing", expected, actual);
         printAbsentLines("extra", actual, expected);
         return isEqual;
@@ -161,6 +178,9 @@ public final class CampaignBenchmark implements Callable<Integer> {
 
     private static void printAbsentLines(String label, List<String> lines, List<String> otherLines) {
         Set<String> others = Set.copyOf(otherLines);
-        lines.stream().filter(line -> !others.contains(line)).limit(5).forEach(line -> System.out.println("  " + label + ": " + line));
+        lines.stream()
+                .filter(line -> !others.contains(line))
+                .limit(5)
+                .forEach(line -> System.out.println("  " + label + ": " + line));
     }
 }

@@ -36,7 +36,9 @@ public final class DifferentialRun implements Callable<Integer> {
     private final AtomicInteger failureCount = new AtomicInteger();
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new DifferentialRun()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+        System.exit(new CommandLine(new DifferentialRun())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
     }
 
     @Override
@@ -70,7 +72,9 @@ public final class DifferentialRun implements Callable<Integer> {
         } catch (RuntimeException | AssertionError | StackOverflowError failure) {
             failureCount.incrementAndGet();
             String message = failure.toString().replaceAll("\\s+", " ");
-            System.out.printf("seed %d (%s, %s): %.700s%n", seed, differentialCase.options().mode(), differentialCase.opacity(), message);
+            System.out.printf(
+                    "seed %d (%s, %s): %.700s%n",
+                    seed, differentialCase.options().mode(), differentialCase.opacity(), message);
             if (caseCount == 1) {
                 System.out.println(differentialCase.describeCase());
                 failure.printStackTrace(System.out);

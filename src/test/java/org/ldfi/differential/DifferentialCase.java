@@ -20,7 +20,8 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
     /** The sizes of a case that agreed with the oracle. */
     public record Summary(long experimentCount, long oracleExperimentCount, long failingSetCount, boolean fellBack) {}
 
-    private static final List<String> EXCLUDED_GLOBS = List.of("*@2", "*@1/*", "crash:*.0", "drop-response:*/*", "*@2/*");
+    private static final List<String> EXCLUDED_GLOBS =
+            List.of("*@2", "*@1/*", "crash:*.0", "drop-response:*/*", "*@2/*");
 
     /** Derives the mesh, the options and the opacity from {@code seed}. */
     public static DifferentialCase generateCase(long seed) {
@@ -61,16 +62,24 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
             }
         });
         if (opacity == Opacity.TRANSPARENT) {
-            assertThat(search.getNotices()).as("notices about a target that keeps every promise").isEmpty();
+            assertThat(search.getNotices())
+                    .as("notices about a target that keeps every promise")
+                    .isEmpty();
         }
-        assertThat(search.getStatus()).as("status with notices %s", search.getNotices()).isEqualTo(Search.Status.COMPLETE);
+        assertThat(search.getStatus())
+                .as("status with notices %s", search.getNotices())
+                .isEqualTo(Search.Status.COMPLETE);
         answers.assertEqualSets(search);
         SearchAssertions.assertFindingsReplay(search, target);
         SearchAssertions.assertCausesMatchRuns(search, target);
         if (seed % 4 == 0) {
             SearchAssertions.assertReplicaAgrees(search, campaign.getAppliedResults());
         }
-        return new Summary(search.getExperimentCount(), answers.getExperimentCount(), answers.getSetCount(), search.getMode() != options.mode());
+        return new Summary(
+                search.getExperimentCount(),
+                answers.getExperimentCount(),
+                answers.getSetCount(),
+                search.getMode() != options.mode());
     }
 
     /** Returns the seed, the options and the mesh file. */
@@ -84,7 +93,8 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
             kinds.remove(random.nextInt(kinds.size()));
         }
         List<String> include = random.nextInt(4) == 0 ? List.of("crash:*", "*@1") : List.of();
-        return new FaultFilter(kinds, include, random.nextBoolean() ? List.of(pickValue(random, EXCLUDED_GLOBS)) : List.of());
+        return new FaultFilter(
+                kinds, include, random.nextBoolean() ? List.of(pickValue(random, EXCLUDED_GLOBS)) : List.of());
     }
 
     private static <T> T pickValue(SplittableRandom random, List<T> values) {

@@ -16,7 +16,9 @@ class DifferentialTest {
                 .mapToObj(seed -> checkCase(DifferentialCase.generateCase(seed)))
                 .toList();
 
-        assertThat(summaries.stream().filter(summary -> summary.failingSetCount() > 0).count())
+        assertThat(summaries.stream()
+                        .filter(summary -> summary.failingSetCount() > 0)
+                        .count())
                 .as("cases with a failing set")
                 .isGreaterThan(CASE_COUNT / 2);
     }

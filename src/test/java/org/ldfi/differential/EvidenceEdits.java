@@ -26,42 +26,109 @@ public final class EvidenceEdits {
     public static Evidence reorderSpans(Evidence evidence) {
         List<Span> spans = new ArrayList<>();
         for (Span span : evidence.spans()) {
-            spans.add(withIds(span, 1000 - 7 * span.id(), span.parent() == Span.NO_PARENT ? span.parent() : 1000 - 7 * span.parent()));
+            spans.add(withIds(
+                    span,
+                    1000 - 7 * span.id(),
+                    span.parent() == Span.NO_PARENT ? span.parent() : 1000 - 7 * span.parent()));
         }
         Collections.reverse(spans);
         return withSpans(evidence, spans);
     }
 
     public static Evidence withSpans(Evidence evidence, List<Span> spans) {
-        return new Evidence(evidence.passed(), evidence.reason(), evidence.version(), evidence.structured(), evidence.attributesTraced(), spans);
+        return new Evidence(
+                evidence.passed(),
+                evidence.reason(),
+                evidence.version(),
+                evidence.structured(),
+                evidence.attributesTraced(),
+                spans);
     }
 
     public static Evidence withPromises(Evidence evidence, boolean structured, boolean attributesTraced) {
-        return new Evidence(evidence.passed(), evidence.reason(), evidence.version(), structured, attributesTraced, evidence.spans());
+        return new Evidence(
+                evidence.passed(),
+                evidence.reason(),
+                evidence.version(),
+                structured,
+                attributesTraced,
+                evidence.spans());
     }
 
     public static Evidence withOutcome(Evidence evidence, Boolean passed) {
-        return new Evidence(passed, evidence.reason(), evidence.version(), evidence.structured(), evidence.attributesTraced(), evidence.spans());
+        return new Evidence(
+                passed,
+                evidence.reason(),
+                evidence.version(),
+                evidence.structured(),
+                evidence.attributesTraced(),
+                evidence.spans());
     }
 
     public static Evidence withVersion(Evidence evidence, String version) {
-        return new Evidence(evidence.passed(), evidence.reason(), version, evidence.structured(), evidence.attributesTraced(), evidence.spans());
+        return new Evidence(
+                evidence.passed(),
+                evidence.reason(),
+                version,
+                evidence.structured(),
+                evidence.attributesTraced(),
+                evidence.spans());
     }
 
     public static Span withIds(Span span, long id, long parent) {
-        return new Span(id, parent, span.name(), span.startMs(), span.endMs(), span.result(), span.childCount(), span.stage(), span.group(), span.kind());
+        return new Span(
+                id,
+                parent,
+                span.name(),
+                span.startMs(),
+                span.endMs(),
+                span.result(),
+                span.childCount(),
+                span.stage(),
+                span.group(),
+                span.kind());
     }
 
     public static Span withResult(Span span, String result) {
-        return new Span(span.id(), span.parent(), span.name(), span.startMs(), span.endMs(), result, span.childCount(), span.stage(), span.group(), span.kind());
+        return new Span(
+                span.id(),
+                span.parent(),
+                span.name(),
+                span.startMs(),
+                span.endMs(),
+                result,
+                span.childCount(),
+                span.stage(),
+                span.group(),
+                span.kind());
     }
 
     public static Span withGroup(Span span, String group) {
-        return new Span(span.id(), span.parent(), span.name(), span.startMs(), span.endMs(), span.result(), span.childCount(), span.stage(), group, span.kind());
+        return new Span(
+                span.id(),
+                span.parent(),
+                span.name(),
+                span.startMs(),
+                span.endMs(),
+                span.result(),
+                span.childCount(),
+                span.stage(),
+                group,
+                span.kind());
     }
 
     public static Span withKind(Span span, SpanKind kind) {
-        return new Span(span.id(), span.parent(), span.name(), span.startMs(), span.endMs(), span.result(), span.childCount(), span.stage(), span.group(), kind);
+        return new Span(
+                span.id(),
+                span.parent(),
+                span.name(),
+                span.startMs(),
+                span.endMs(),
+                span.result(),
+                span.childCount(),
+                span.stage(),
+                span.group(),
+                kind);
     }
 
     /** {@code span} must be an rpc span. */

@@ -28,7 +28,8 @@ public enum Opacity {
                 case TRANSPARENT -> evidence;
                 case OPAQUE_SPANS -> EvidenceEdits.editSpans(evidence, span -> makeOpaque(span, seed));
                 case SOMETIMES_OPAQUE_SPANS ->
-                    EvidenceEdits.editSpans(evidence, span -> span.result().equals("ok") ? span : makeOpaque(span, seed));
+                    EvidenceEdits.editSpans(
+                            evidence, span -> span.result().equals("ok") ? span : makeOpaque(span, seed));
                 case NO_INPUT -> EvidenceEdits.editSpans(evidence, span -> removeInput(span, seed));
                 case NO_GROUPS -> EvidenceEdits.editSpans(evidence, span -> EvidenceEdits.withGroup(span, null));
                 case REORDERED_SPANS -> EvidenceEdits.reorderSpans(evidence);

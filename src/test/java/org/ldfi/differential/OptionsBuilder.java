@@ -78,6 +78,18 @@ public final class OptionsBuilder {
     }
 
     public SearchOptions build() {
-        return new SearchOptions(maxFaults, maxCrashes, seeds, requests, filter, mode, packing, confirmCount, auditCount, classBy, warmStart, workerCount);
+        return new SearchOptions(
+                maxFaults,
+                maxCrashes,
+                seeds,
+                requests,
+                filter,
+                mode,
+                packing,
+                confirmCount,
+                auditCount,
+                classBy,
+                warmStart,
+                workerCount);
     }
 }

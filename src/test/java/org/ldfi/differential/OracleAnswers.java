@@ -27,7 +27,12 @@ public final class OracleAnswers {
     public OracleAnswers(Target target, SearchOptions options) {
         this.options = options;
         ExhaustiveSearch oracle = new ExhaustiveSearch(
-                () -> target, EvidenceChecker::judgeRun, options.filter(), options.maxFaults(), options.maxCrashes(), 1);
+                () -> target,
+                EvidenceChecker::judgeRun,
+                options.filter(),
+                options.maxFaults(),
+                options.maxCrashes(),
+                1);
         for (long seed : options.seeds()) {
             for (Request request : new HashSet<>(options.requests())) {
                 ExhaustiveSearch.Answer answer = oracle.findFailingSets(seed, request);
@@ -62,8 +67,14 @@ public final class OracleAnswers {
                     throw new AssertionError(String.format(
                             "complete up to %d, but for seed %d and request %d %s the search has %d sets and the oracle %d;"
                                     + " missing: %s; extra: %s",
-                            size, seed, index, request.attributes(), actual.size(), expected.size(),
-                            subtractSets(expected, actual), subtractSets(actual, expected)));
+                            size,
+                            seed,
+                            index,
+                            request.attributes(),
+                            actual.size(),
+                            expected.size(),
+                            subtractSets(expected, actual),
+                            subtractSets(actual, expected)));
                 }
             }
         }
@@ -71,6 +82,10 @@ public final class OracleAnswers {
 
     private static List<FaultSet> subtractSets(List<FaultSet> sets, List<FaultSet> removed) {
         Set<FaultSet> removedSets = new HashSet<>(removed);
-        return sets.stream().filter(set -> !removedSets.contains(set)).sorted().limit(MAX_LISTED_SETS).toList();
+        return sets.stream()
+                .filter(set -> !removedSets.contains(set))
+                .sorted()
+                .limit(MAX_LISTED_SETS)
+                .toList();
     }
 }

@@ -30,7 +30,8 @@ public final class ParallelCampaign {
     }
 
     /** CPU times are in nanoseconds. {@code batchCount} is 0 unless the schedule is {@link Schedule#LOCK_STEP}. */
-    public record Statistics(int batchCount, long jobCount, long runNanos, long jobNanos, long applyNanos, long resultBytes) {}
+    public record Statistics(
+            int batchCount, long jobCount, long runNanos, long jobNanos, long applyNanos, long resultBytes) {}
 
     private final Search search;
     private final Supplier<Target> targets;
@@ -53,7 +54,8 @@ public final class ParallelCampaign {
     }
 
     /** Runs until the search stops. {@code resultObserver} is called after each result. */
-    public Statistics runToEnd(Schedule schedule, int threadCount, Consumer<Search> resultObserver) throws InterruptedException {
+    public Statistics runToEnd(Schedule schedule, int threadCount, Consumer<Search> resultObserver)
+            throws InterruptedException {
         observer = resultObserver;
         ExecutorService executor = Executors.newFixedThreadPool(threadCount);
         try {

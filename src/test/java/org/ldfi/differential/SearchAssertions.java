@@ -21,7 +21,9 @@ public final class SearchAssertions {
     public static void assertFindingsReplay(Search search, Target target) {
         for (Finding finding : search.getFindings()) {
             Experiment experiment = finding.experiment();
-            assertThat(judgeExperiment(target, experiment)).as("replay of %s", experiment).isEqualTo(finding.judgement());
+            assertThat(judgeExperiment(target, experiment))
+                    .as("replay of %s", experiment)
+                    .isEqualTo(finding.judgement());
             assertThat(search.streamFailingSets(experiment.seed(), finding.requestIndex())
                             .filter(set -> set.findingId().equals(finding.id()))
                             .map(set -> set.faults())
@@ -36,9 +38,12 @@ public final class SearchAssertions {
     public static void assertCausesMatchRuns(Search search, Target target) {
         search.streamFailingSets().forEach(set -> {
             Experiment experiment = new Experiment(
-                    set.seed(), search.getOptions().requests().get(set.requests().length() - 1), set.faults());
+                    set.seed(),
+                    search.getOptions().requests().get(set.requests().length() - 1),
+                    set.faults());
             Judgement judgement = judgeExperiment(target, experiment);
-            if (judgement.cause() == null || !Finding.computeId(judgement.cause()).equals(set.findingId())) {
+            if (judgement.cause() == null
+                    || !Finding.computeId(judgement.cause()).equals(set.findingId())) {
                 throw new AssertionError(experiment + " ran with " + judgement.cause() + ", but is listed under "
                         + search.getFindings().stream()
                                 .filter(finding -> finding.id().equals(set.findingId()))
@@ -54,19 +59,26 @@ public final class SearchAssertions {
         results.forEach(replica::applyResult);
         assertThat(replica.getProgress()).as("the replica's progress").isEqualTo(search.getProgress());
         assertThat(replica.getFindings()).as("the replica's findings").isEqualTo(search.getFindings());
-        assertThat(replica.getDeltas(0, replica.getLineageVersion()).equals(search.getDeltas(0, search.getLineageVersion())))
+        assertThat(replica.getDeltas(0, replica.getLineageVersion())
+                        .equals(search.getDeltas(0, search.getLineageVersion())))
                 .as("the replica has equal deltas")
                 .isTrue();
         List<CountedExperiment> counted = search.streamExperiments(0).toList();
-        assertThat(replica.streamExperiments(0).toList().equals(counted)).as("the replica has equal experiments").isTrue();
-        assertThat(counted.stream().map(CountedExperiment::experiment).distinct().count())
+        assertThat(replica.streamExperiments(0).toList().equals(counted))
+                .as("the replica has equal experiments")
+                .isTrue();
+        assertThat(counted.stream()
+                        .map(CountedExperiment::experiment)
+                        .distinct()
+                        .count())
                 .as("distinct counted experiments")
                 .isEqualTo(search.getExperimentCount());
     }
 
     public static Judgement judgeExperiment(Target target, Experiment experiment) {
         try {
-            return EvidenceChecker.checkEvidence(experiment, target.run(experiment)).judgement();
+            return EvidenceChecker.checkEvidence(experiment, target.run(experiment))
+                    .judgement();
         } catch (TargetException exception) {
             return EvidenceChecker.judgeTargetFailure(exception.getMessage());
         }

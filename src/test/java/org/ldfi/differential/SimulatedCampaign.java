@@ -85,7 +85,8 @@ public final class SimulatedCampaign {
     private void deliverResult() {
         int lastIndex = undeliveredResults.size() - 1;
         Collections.swap(undeliveredResults, random.nextInt(lastIndex + 1), lastIndex);
-        TaskResult result = random.nextInt(10) == 0 ? undeliveredResults.get(lastIndex) : undeliveredResults.remove(lastIndex);
+        TaskResult result =
+                random.nextInt(10) == 0 ? undeliveredResults.get(lastIndex) : undeliveredResults.remove(lastIndex);
         appliedResults.add(result);
         search.applyResult(result);
     }
