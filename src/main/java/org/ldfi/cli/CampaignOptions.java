@@ -12,6 +12,7 @@ import org.ldfi.model.NearestName;
 import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.target.TargetFactory;
 import picocli.CommandLine.Option;
 
 /** The options that define a campaign, apart from its target and requests. */
@@ -95,11 +96,12 @@ final class CampaignOptions {
     @Option(names = "--workers", paramLabel = "N", description = "Embedded workers. Default: the processor count.")
     private @Nullable Integer workerCount;
 
-    /** Returns the number of embedded workers. */
-    int getWorkerCount() {
-        return workerCount == null
+    /** Returns the number of embedded workers, within the limit of the system under test. */
+    int getWorkerCount(TargetFactory factory) {
+        int count = workerCount == null
                 ? Runtime.getRuntime().availableProcessors()
                 : (int) checkRange("--workers", workerCount, 1, MAX_WORKER_COUNT);
+        return Math.min(count, factory.getMaxConcurrency().orElse(count));
     }
 
     Duration getExperimentDelay() {

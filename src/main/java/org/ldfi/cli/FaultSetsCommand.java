@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StopReason;
+import org.ldfi.report.text.ResultText;
 import org.ldfi.solver.SearchOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +36,7 @@ final class FaultSetsCommand extends Subcommand {
                 findingId == null ? null : directory.readFinding(findingId).id();
         CampaignResult result = directory.readResult();
         if (result.stopReason() != StopReason.COMPLETE) {
-            getErr().println(ResultSummary.describeVerdict(result));
+            getErr().println(ResultText.describeVerdict(result));
         }
         directory.forEachFailingSet(set -> {
             if (set.seed() == seed

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.ldfi.model.InputException;
+import org.ldfi.report.text.Formats;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -15,6 +15,7 @@ import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.model.TraceNode;
+import org.ldfi.report.text.Formats;
 import org.ldfi.target.TargetFactory;
 import org.ldfi.target.external.EvidenceWriter;
 import picocli.CommandLine.Command;

@@ -24,6 +24,8 @@ import picocli.CommandLine.ScopeType;
             InjectCommand.class,
             FaultSetsCommand.class,
             ExperimentsCommand.class,
+            ExhaustiveCommand.class,
+            ValidateCommand.class,
             InitCommand.class,
             MeshCommand.class,
             CompletionCommand.class,

@@ -59,6 +59,10 @@ public final class Main {
             err.println("ldfi: " + failure.getMessage());
             return ExitCode.BAD_INPUT;
         }
+        if (failure instanceof IncompleteException) {
+            err.println("ldfi: incomplete: " + failure.getMessage());
+            return ExitCode.INCOMPLETE;
+        }
         if (failure instanceof TargetException) {
             err.println("ldfi: the target gave no usable answer: " + failure.getMessage());
             return ExitCode.INCOMPLETE;

@@ -1,7 +1,7 @@
 package org.ldfi.cli;
 
-import static org.ldfi.cli.Formats.formatCount;
-import static org.ldfi.cli.Formats.formatDuration;
+import static org.ldfi.report.text.Formats.formatCount;
+import static org.ldfi.report.text.Formats.formatDuration;
 
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
@@ -13,6 +13,7 @@ import java.util.Set;
 import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.report.text.Formats;
 
 /** Shows a running campaign: one line that is redrawn on a terminal, and occasional plain lines elsewhere. */
 final class ProgressDisplay implements AutoCloseable {

@@ -11,6 +11,7 @@ import org.ldfi.model.TargetException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
+import org.ldfi.report.text.Formats;
 import org.ldfi.target.TargetFactory;
 import org.ldfi.target.TargetSpec;
 import picocli.CommandLine.Command;

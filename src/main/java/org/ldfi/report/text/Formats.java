@@ -1,4 +1,4 @@
-package org.ldfi.cli;
+package org.ldfi.report.text;
 
 import java.nio.file.Path;
 import java.util.Locale;

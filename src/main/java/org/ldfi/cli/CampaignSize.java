@@ -1,0 +1,161 @@
+package org.ldfi.cli;
+
+import static org.ldfi.report.text.Formats.formatCount;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.ldfi.lineage.CheckedEvidence;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.lineage.InjectionPoints;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.InputException;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Request;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
+import org.ldfi.model.TraceNode;
+import org.ldfi.report.text.Formats;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.target.TargetFactory;
+
+/**
+ * The size of a campaign, from the fault-free run of its first seed and request.
+ *
+ * @param points the injection points in scope that the run reached
+ * @param runMs how long the run took, with the start of the target
+ */
+record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgement, Set<Fault> points, double runMs) {
+    /** Experiments for each point and each unit of k; docs/performance.md has the campaigns that it fits. */
+    private static final double GUARDED_EXPERIMENTS_PER_POINT = 1.2;
+
+    static CampaignSize measure(TargetFactory factory, SearchOptions options) throws TargetException {
+        try (Target target = factory.openTarget()) {
+            return measure(
+                    target, options, options.seeds().get(0), options.requests().get(0));
+        }
+    }
+
+    /** Throws an {@link InputException} if every fault-free run passes and reaches no point in scope. */
+    static void checkHasPoints(TargetFactory factory, SearchOptions options) throws TargetException {
+        List<Request> requests = options.requests().stream().distinct().toList();
+        try (Target target = factory.openTarget()) {
+            for (long seed : options.seeds()) {
+                for (Request request : requests) {
+                    CampaignSize size = measure(target, options, seed, request);
+                    if (!size.points().isEmpty() || size.judgement().cause() != null) {
+                        return;
+                    }
+                }
+            }
+        }
+        throw createNoPointsError(options);
+    }
+
+    static InputException createNoPointsError(SearchOptions options) {
+        List<String> kinds =
+                options.filter().kinds().stream().map(FaultKind::getLabel).toList();
+        return new InputException("the campaign has no injection points: no fault-free run reaches a fault of "
+                + "--fault-kinds " + String.join(",", kinds)
+                + describeGlobs(" --include ", options.filter().include())
+                + describeGlobs(" --exclude ", options.filter().exclude())
+                + (options.maxCrashes() == 0 ? " --max-crashes 0" : ""));
+    }
+
+    /** Returns whether the campaign must run nearly every set, because its search cannot use lineage. */
+    boolean isWholeRun() {
+        return options.mode() == SearchOptions.Mode.WHOLE_RUN || !evidence.structured();
+    }
+
+    /** Returns the number of sets of at most k of the points, within the limit on crashes. */
+    double countFaultSets() {
+        long crashCount =
+                points.stream().filter(point -> point.kind().isCrash()).count();
+        double setCount = 0;
+        for (int crashes = 0; crashes <= options.maxCrashes(); crashes++) {
+            for (int others = 0; crashes + others <= options.maxFaults(); others++) {
+                setCount +=
+                        countCombinations(crashCount, crashes) * countCombinations(points.size() - crashCount, others);
+            }
+        }
+        return setCount;
+    }
+
+    double estimateExperiments() {
+        double guardedCount = 1 + GUARDED_EXPERIMENTS_PER_POINT * points.size() * options.maxFaults();
+        long requestGroupCount = evidence.attributesTraced()
+                ? 1
+                : options.requests().stream()
+                        .map(request -> options.classBy().isEmpty()
+                                ? request
+                                : options.classBy().stream()
+                                        .map(request.attributes()::get)
+                                        .toList())
+                        .distinct()
+                        .count();
+        return (double) options.seeds().size()
+                * requestGroupCount
+                * (isWholeRun() ? countFaultSets() : Math.min(guardedCount, countFaultSets()));
+    }
+
+    /** Describes the estimate, with its time on {@code options.workerCount()} workers if experiments are slow. */
+    String describeCost(double experimentMs) {
+        double experimentCount = estimateExperiments();
+        String text = "about " + formatEstimate(experimentCount) + " experiments"
+                + (isWholeRun() ? "" : " without packing")
+                + (isWholeRun()
+                                && evidence.attributesTraced()
+                                && options.requests().size() > 1
+                        ? " for each request class"
+                        : "");
+        return experimentMs == 0
+                ? text
+                : text + "; " + Formats.formatDuration(experimentCount * experimentMs / options.workerCount()) + " on "
+                        + formatCount(options.workerCount(), "worker") + " at "
+                        + String.format(Locale.ROOT, "%,.0f", experimentMs) + " ms each";
+    }
+
+    /** Rounds to two significant digits. */
+    static String formatEstimate(double count) {
+        return count < 1e15
+                ? String.format(Locale.ROOT, "%,.0f", new BigDecimal(count).round(new MathContext(2)))
+                : String.format(Locale.ROOT, "%.1e", count);
+    }
+
+    private static CampaignSize measure(Target target, SearchOptions options, long seed, Request request)
+            throws TargetException {
+        Experiment experiment = new Experiment(seed, request, FaultSet.EMPTY);
+        long startNs = System.nanoTime();
+        Evidence evidence = target.run(experiment);
+        double runMs = (System.nanoTime() - startNs) / 1e6;
+        CheckedEvidence checked = EvidenceChecker.checkEvidence(experiment, evidence);
+        Predicate<Fault> isInScope = options.filter()
+                .toPredicate()
+                .and(fault -> options.maxFaults() == 0
+                        || options.maxCrashes() > 0
+                        || !fault.kind().isCrash());
+        TraceNode root = checked.root();
+        Set<Fault> points = root == null ? Set.of() : InjectionPoints.collectPoints(root, isInScope);
+        return new CampaignSize(options, evidence, checked.judgement(), points, runMs);
+    }
+
+    private static double countCombinations(long itemCount, int chosenCount) {
+        double count = 1;
+        for (int index = 0; index < chosenCount; index++) {
+            count = count * Math.max(0, itemCount - index) / (index + 1);
+        }
+        return count;
+    }
+
+    private static String describeGlobs(String option, List<String> globs) {
+        return String.join(
+                "", globs.stream().map(glob -> option + Formats.quoteWord(glob)).toList());
+    }
+}

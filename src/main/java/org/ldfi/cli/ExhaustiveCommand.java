@@ -1,0 +1,77 @@
+package org.ldfi.cli;
+
+import static org.ldfi.report.text.Formats.formatCount;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.InputException;
+import org.ldfi.model.RunJudge;
+import org.ldfi.oracle.ExhaustiveSearch;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.target.TargetFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "exhaustive",
+        description = "Run every fault set, without lineage, and print the minimal failing ones.",
+        footer = "%nThis is the oracle for small targets. Its exit codes are those of run.")
+final class ExhaustiveCommand extends Subcommand {
+    @Mixin
+    private TargetOptions targetOptions;
+
+    @Mixin
+    private RequestsOption requestsOption;
+
+    @Mixin
+    private RequestSelector requestSelector;
+
+    @Mixin
+    private CampaignOptions campaignOptions;
+
+    @Override
+    public Integer call() {
+        try (TargetFactory factory = targetOptions.readSpec().createFactory()) {
+            int threadCount = campaignOptions.getWorkerCount(factory);
+            SearchOptions options = campaignOptions.toSearchOptions(
+                    requestsOption.readRequests(factory.getRequests()), List.of(), threadCount);
+            if (options.seeds().size() > 1) {
+                throw new InputException("exhaustive prints the sets of one --seed, but got " + options.seeds());
+            }
+            ExhaustiveSearch.Answer answer = new ExhaustiveSearch(
+                            factory::openTarget,
+                            createBudgetedJudge(),
+                            options.filter(),
+                            options.maxFaults(),
+                            options.maxCrashes(),
+                            threadCount)
+                    .findFailingSets(options.seeds().get(0), requestSelector.selectRequest(options.requests()));
+            if (answer.failingSets().isEmpty() && answer.experimentCount() == 1 && options.maxFaults() > 0) {
+                throw CampaignSize.createNoPointsError(options);
+            }
+            answer.failingSets().forEach(set -> getOut().print(set + "\n"));
+            getOut().flush();
+            getErr().println(formatCount(answer.failingSets().size(), "minimal failing set") + " up to "
+                    + formatCount(options.maxFaults(), "fault") + ", from "
+                    + formatCount(answer.experimentCount(), "experiment"));
+            return answer.failingSets().isEmpty() ? ExitCode.OK : ExitCode.FINDINGS;
+        }
+    }
+
+    private RunJudge createBudgetedJudge() {
+        long maxExperiments = campaignOptions.getMaxExperiments();
+        long maxDurationMs = campaignOptions.getMaxDurationMs();
+        long startNs = System.nanoTime();
+        AtomicLong experimentCount = new AtomicLong();
+        return (experiment, evidence) -> {
+            if (maxExperiments > 0 && experimentCount.incrementAndGet() > maxExperiments) {
+                throw new IncompleteException("the search needs more than --max-experiments " + maxExperiments);
+            }
+            if (maxDurationMs > 0 && (System.nanoTime() - startNs) / 1_000_000 > maxDurationMs) {
+                throw new IncompleteException("the search needs more than --max-duration " + maxDurationMs + "ms");
+            }
+            return EvidenceChecker.judgeRun(experiment, evidence);
+        };
+    }
+}

@@ -1,0 +1,2 @@
+/** Wording and formatting that the terminal and every report share. */
+package org.ldfi.report.text;
