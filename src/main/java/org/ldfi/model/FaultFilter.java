@@ -1,10 +1,11 @@
 package org.ldfi.model;
 
-import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * The injection points in a campaign's scope.
@@ -21,20 +22,61 @@ public record FaultFilter(List<FaultKind> kinds, List<String> include, List<Stri
         exclude = List.copyOf(exclude);
     }
 
-    /** Compiles the globs; callers keep the predicate. */
     public Predicate<Fault> toPredicate() {
-        Predicate<Fault> isIncluded = include.isEmpty() ? fault -> true : compileGlobs(include);
-        Predicate<Fault> isExcluded = exclude.isEmpty() ? fault -> false : compileGlobs(exclude);
-        return fault -> kinds.contains(fault.kind()) && isIncluded.test(fault) && !isExcluded.test(fault);
+        if (include.isEmpty() && exclude.isEmpty()) {
+            return fault -> kinds.contains(fault.kind());
+        }
+        Map<FaultKind, Cursor> cursors = new EnumMap<>(FaultKind.class);
+        kinds.forEach(kind -> cursors.put(kind, createCursor(kind)));
+        return fault -> {
+            Cursor cursor = cursors.get(fault.kind());
+            return cursor != null && cursor.advance(fault.subject()).isAccepted();
+        };
     }
 
-    private static Predicate<Fault> compileGlobs(List<String> globs) {
-        String expression = globs.stream()
-                .map(glob -> Arrays.stream(glob.split("\\*+", -1))
-                        .map(Pattern::quote)
-                        .collect(Collectors.joining(".*")))
-                .collect(Collectors.joining("|"));
-        Pattern pattern = Pattern.compile(expression, Pattern.DOTALL);
-        return fault -> pattern.matcher(fault.getId()).matches();
+    /** Returns the cursor at the start of the subjects of {@code kind}. */
+    public Cursor createCursor(FaultKind kind) {
+        List<String> included = include.isEmpty() ? List.of("*") : include;
+        return new Cursor(Set.copyOf(kinds.contains(kind) ? included : List.of()), Set.copyOf(exclude))
+                .advance(kind.getLabel() + ":");
+    }
+
+    /**
+     * The filter after a prefix of a fault id, as the globs that the rest must and must not match. Prefixes with
+     * equal cursors are accepted with the same continuations.
+     */
+    public record Cursor(Set<String> included, Set<String> excluded) {
+        public Cursor advance(String text) {
+            return new Cursor(advanceGlobs(included, text), advanceGlobs(excluded, text));
+        }
+
+        public boolean isAccepted() {
+            return matchesEmpty(included) && !matchesEmpty(excluded);
+        }
+
+        private static boolean matchesEmpty(Set<String> globs) {
+            return globs.stream().anyMatch(glob -> glob.chars().allMatch(character -> character == '*'));
+        }
+
+        private static Set<String> advanceGlobs(Set<String> globs, String text) {
+            Set<String> rests = globs;
+            for (int index = 0; index < text.length() && !rests.isEmpty() && !rests.contains("*"); index++) {
+                Set<String> next = new HashSet<>();
+                for (String glob : rests) {
+                    int literal = 0;
+                    while (literal < glob.length() && glob.charAt(literal) == '*') {
+                        literal++;
+                    }
+                    if (literal > 0) {
+                        next.add(glob);
+                    }
+                    if (literal < glob.length() && glob.charAt(literal) == text.charAt(index)) {
+                        next.add(glob.substring(literal + 1));
+                    }
+                }
+                rests = next;
+            }
+            return rests.contains("*") ? Set.of("*") : rests;
+        }
     }
 }

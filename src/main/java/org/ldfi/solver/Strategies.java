@@ -1,5 +1,7 @@
 package org.ldfi.solver;
 
+import org.ldfi.solver.guarded.GuardedStrategy;
+import org.ldfi.solver.guarded.GuardedWorker;
 import org.ldfi.solver.wholerun.WholeRunStrategy;
 import org.ldfi.solver.wholerun.WholeRunWorker;
 
@@ -8,10 +10,12 @@ final class Strategies {
     private Strategies() {}
 
     static Strategy createStrategy(SearchOptions options, StrategyContext context) {
-        return new WholeRunStrategy(options, context, true);
+        return options.mode() == SearchOptions.Mode.GUARDED
+                ? new GuardedStrategy(options, context)
+                : new WholeRunStrategy(options, context, true);
     }
 
     static StrategyWorker createWorker(SearchOptions options) {
-        return new WholeRunWorker(options);
+        return options.mode() == SearchOptions.Mode.GUARDED ? new GuardedWorker(options) : new WholeRunWorker(options);
     }
 }

@@ -1,0 +1,20 @@
+package org.ldfi.lineage.graph;
+
+import java.util.List;
+
+/** What a rule does in one state. */
+public sealed interface Action {
+    /**
+     * Starts {@code children} and continues by their results.
+     *
+     * @param timed whether this is one child of an opaque span. Its offset then counts from the span's start, and
+     *     its duration is part of the guard.
+     */
+    record Stage(int number, List<ChildSpec> children, boolean timed) implements Action {}
+
+    /** Ends the span, {@code tailMs} after its last stage, or after its start if it is opaque. */
+    record End(String result, long tailMs) implements Action {}
+
+    /** The first action of an opaque rule: continues by the history of the enclosing spans. */
+    record SelectByContext() implements Action {}
+}

@@ -1,0 +1,117 @@
+package org.ldfi.lineage.graph;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.ldfi.lineage.graph.proto.ActionMessage;
+import org.ldfi.lineage.graph.proto.AttributeTestMessage;
+import org.ldfi.lineage.graph.proto.ChildMessage;
+import org.ldfi.model.SpanKind;
+
+/** Converts actions to and from their stored form. */
+public final class ActionCodec {
+    private ActionCodec() {}
+
+    /** Returns the stored form, whose key is a hash of its content. */
+    static ActionMessage encodeAction(Action action) {
+        ActionMessage.Builder message = ActionMessage.newBuilder();
+        if (action instanceof Action.Stage stage) {
+            ActionMessage.Stage.Builder builder =
+                    message.getStageBuilder().setNumber(stage.number()).setTimed(stage.timed());
+            stage.children().forEach(child -> builder.addChildren(encodeChild(child)));
+        } else if (action instanceof Action.End end) {
+            message.getEndBuilder().setResult(end.result()).setTailMs(end.tailMs());
+        } else {
+            message.setSelectByContext(true);
+        }
+        String content = message.build().toByteString().toString(StandardCharsets.ISO_8859_1);
+        return message.setKey(Keys.hashText(content)).build();
+    }
+
+    static Action decodeAction(ActionMessage message) {
+        return switch (message.getKindCase()) {
+            case STAGE ->
+                new Action.Stage(
+                        message.getStage().getNumber(),
+                        decodeChildren(message.getStage().getChildrenList()),
+                        message.getStage().getTimed());
+            case END ->
+                new Action.End(message.getEnd().getResult(), message.getEnd().getTailMs());
+            case SELECT_BY_CONTEXT -> new Action.SelectByContext();
+            case KIND_NOT_SET -> throw new IllegalArgumentException("action " + message.getKey() + " has no kind");
+        };
+    }
+
+    public static AttributeTestMessage encodeTest(SpanKind.AttributeTest test) {
+        return AttributeTestMessage.newBuilder()
+                .setKey(test.key())
+                .addAllValues(test.values())
+                .build();
+    }
+
+    public static SpanKind.AttributeTest decodeTest(AttributeTestMessage message) {
+        return new SpanKind.AttributeTest(message.getKey(), List.copyOf(message.getValuesList()));
+    }
+
+    private static ChildMessage encodeChild(ChildSpec child) {
+        ChildMessage.Builder message =
+                ChildMessage.newBuilder().setName(child.name()).setOffsetMs(child.offsetMs());
+        Optional.ofNullable(child.group()).ifPresent(message::setGroup);
+        child.operands().forEach(operand -> message.addOperands(encodeChild(operand)));
+        SpanKind kind = child.kind();
+        if (kind instanceof SpanKind.Internal internal) {
+            ChildMessage.Internal.Builder builder = message.getInternalBuilder().setOpaque(internal.opaque());
+            Optional.ofNullable(internal.input()).ifPresent(builder::setInput);
+        } else if (kind instanceof SpanKind.Rpc rpc) {
+            ChildMessage.Rpc.Builder builder = message.getRpcBuilder()
+                    .setInstance(rpc.instance())
+                    .setTimeoutMs(rpc.timeoutMs())
+                    .setLatencyMs(rpc.latencyMs());
+            Optional.ofNullable(rpc.input()).ifPresent(builder::setInput);
+        } else if (kind instanceof SpanKind.Deadline deadline) {
+            message.setDeadlineMs(deadline.timeoutMs());
+        } else if (kind instanceof SpanKind.CounterAdd add) {
+            message.setCounterAdd(add.key());
+        } else if (kind instanceof SpanKind.CounterTest test) {
+            message.getCounterTestBuilder()
+                    .setKey(test.key())
+                    .setAtLeast(test.atLeast())
+                    .setFinal(test.isFinal());
+        } else {
+            message.setAttributeTest(encodeTest((SpanKind.AttributeTest) kind));
+        }
+        return message.build();
+    }
+
+    private static List<ChildSpec> decodeChildren(List<ChildMessage> messages) {
+        return messages.stream()
+                .map(message -> new ChildSpec(
+                        message.getName(),
+                        message.getOffsetMs(),
+                        message.hasGroup() ? message.getGroup() : null,
+                        decodeKind(message),
+                        decodeChildren(message.getOperandsList())))
+                .toList();
+    }
+
+    private static SpanKind decodeKind(ChildMessage message) {
+        ChildMessage.Internal internal = message.getInternal();
+        ChildMessage.Rpc rpc = message.getRpc();
+        ChildMessage.CounterTest test = message.getCounterTest();
+        return switch (message.getKindCase()) {
+            case INTERNAL ->
+                new SpanKind.Internal(internal.hasInput() ? internal.getInput() : null, internal.getOpaque());
+            case RPC ->
+                new SpanKind.Rpc(
+                        rpc.getInstance(),
+                        rpc.getTimeoutMs(),
+                        rpc.getLatencyMs(),
+                        rpc.hasInput() ? rpc.getInput() : null);
+            case DEADLINE_MS -> new SpanKind.Deadline(message.getDeadlineMs());
+            case COUNTER_ADD -> new SpanKind.CounterAdd(message.getCounterAdd());
+            case COUNTER_TEST -> new SpanKind.CounterTest(test.getKey(), test.getAtLeast(), test.getFinal());
+            case ATTRIBUTE_TEST -> decodeTest(message.getAttributeTest());
+            case KIND_NOT_SET -> throw new IllegalArgumentException("child " + message.getName() + " has no kind");
+        };
+    }
+}

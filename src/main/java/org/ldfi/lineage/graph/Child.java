@@ -1,0 +1,102 @@
+package org.ldfi.lineage.graph;
+
+import org.ldfi.model.SpanKind;
+
+/** A {@link ChildSpec} that is linked to the rules and variables of its graph. */
+public abstract sealed class Child {
+    public final ChildSpec spec;
+    public final long slotKey;
+    /** The position in the owning rule's {@link Rule#children}; 0 for an operand or a handler. */
+    public int index;
+
+    Child(ChildSpec spec) {
+        this.spec = spec;
+        this.slotKey = spec.getSlotKey();
+    }
+
+    /** Returns the context of a child of the state {@code stateKey}, given the context of the state's rule. */
+    public static long extendContext(long context, long stateKey) {
+        return context * 0x9E3779B97F4A7C15L + stateKey;
+    }
+
+    /** A span that follows a rule. */
+    public static final class Internal extends Child {
+        public final Rule rule;
+
+        Internal(ChildSpec spec, Rule rule) {
+            super(spec);
+            this.rule = rule;
+        }
+    }
+
+    /** An attempt. */
+    public static final class Rpc extends Child {
+        public final SpanKind.Rpc kind;
+        public final int nameId;
+        public final Internal handler;
+        /** The variables of the faults that make the instance refuse the request. */
+        public final int[] refusingFaults;
+        /** The variables of the faults that lose the request. */
+        public final int[] blockingFaults;
+
+        Rpc(ChildSpec spec, int nameId, Rule handler, int[] refusingFaults, int[] blockingFaults) {
+            super(spec);
+            this.kind = (SpanKind.Rpc) spec.kind();
+            this.nameId = nameId;
+            this.handler = new Internal(ChildSpec.HANDLER, handler);
+            this.refusingFaults = refusingFaults;
+            this.blockingFaults = blockingFaults;
+        }
+
+        /** Returns the handler's context. An {@code input} says all that the handler knows of its caller. */
+        public long getHandlerContext(long context) {
+            return kind.input() == null ? context : 0;
+        }
+    }
+
+    /** A deadline around {@code operand}. */
+    public static final class Deadline extends Child {
+        public final long timeoutMs;
+        public final Child operand;
+
+        Deadline(ChildSpec spec, long timeoutMs, Child operand) {
+            super(spec);
+            this.timeoutMs = timeoutMs;
+            this.operand = operand;
+        }
+    }
+
+    /** An addition to a counter. */
+    public static final class CounterAdd extends Child {
+        public final Counter counter;
+
+        CounterAdd(ChildSpec spec, Counter counter) {
+            super(spec);
+            this.counter = counter;
+        }
+    }
+
+    /** A test of a counter. */
+    public static final class CounterTest extends Child {
+        public final Counter counter;
+        public final int atLeast;
+        public final boolean isFinal;
+
+        CounterTest(ChildSpec spec, Counter counter, SpanKind.CounterTest kind) {
+            super(spec);
+            this.counter = counter;
+            this.atLeast = kind.atLeast();
+            this.isFinal = kind.isFinal();
+        }
+    }
+
+    /** A test of a request attribute. */
+    public static final class AttributeTest extends Child {
+        public final int variable;
+
+        AttributeTest(ChildSpec spec, int variable) {
+            super(spec);
+            this.variable = variable;
+        }
+    }
+}

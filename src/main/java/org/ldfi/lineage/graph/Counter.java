@@ -1,0 +1,27 @@
+package org.ldfi.lineage.graph;
+
+/** A shared counter, with the range of the thresholds that it is compared with. */
+public final class Counter {
+    /** The position in {@link LineageGraph#getCounters}. */
+    public final int index;
+
+    public final int variable;
+
+    int minThreshold = Integer.MAX_VALUE;
+    int maxThreshold;
+
+    Counter(int index, int variable) {
+        this.index = index;
+        this.variable = variable;
+    }
+
+    /** Returns the number of additions past which no test can tell a difference. */
+    public int getMaxThreshold() {
+        return maxThreshold;
+    }
+
+    /** Returns this counter's bit in a 64-bit filter. Counters may share a bit. */
+    long getFilterBit() {
+        return 1L << index;
+    }
+}

@@ -1,0 +1,112 @@
+package org.ldfi.lineage.graph;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The run of one span as lineage derives it. It is immutable, and its times count from the span's start. */
+public final class Derivation {
+    /** The result of a span that waits for an unobserved alternative. */
+    public static final int UNKNOWN = -1;
+    /** A time after every event. */
+    public static final long NEVER_MS = Long.MAX_VALUE / 4;
+
+    private static final Step[] NO_STEPS = {};
+
+    /**
+     * A child and its run.
+     *
+     * @param state the state that started the child, or null for a handler or an operand
+     */
+    public record Step(Child child, @Nullable State state, long startMs, Derivation run) {}
+
+    /**
+     * A combination of child results that nobody has observed.
+     *
+     * @param key the key that its state will have
+     */
+    public record Hypothesis(long key, Rule rule, long timeMs) {}
+
+    public final int result;
+    public final long durationMs;
+    public final Step[] steps;
+    /** This span's own first hypothesis. */
+    public final @Nullable Hypothesis hypothesis;
+    /** The last state of a span that follows a rule. */
+    public final @Nullable State finalState;
+    /** Whether a hypothesis is reached in this span or below it. */
+    public final boolean undetermined;
+
+    /** Filters of the counters that are added to, tested, and tested as true, in this span or below it. */
+    final long addFilter;
+
+    final long testFilter;
+    final long trueFilter;
+
+    Derivation(int result, long durationMs, Step[] steps, @Nullable Hypothesis hypothesis, @Nullable State finalState) {
+        this.result = result;
+        this.durationMs = durationMs;
+        this.steps = steps;
+        this.hypothesis = hypothesis;
+        this.finalState = finalState;
+        boolean anyHypothesis = hypothesis != null;
+        long adds = 0;
+        long tests = 0;
+        long trueTests = 0;
+        for (Step step : steps) {
+            anyHypothesis |= step.run.undetermined;
+            adds |= step.run.addFilter;
+            tests |= step.run.testFilter;
+            trueTests |= step.run.trueFilter;
+            if (step.child instanceof Child.CounterAdd add) {
+                adds |= add.counter.getFilterBit();
+            } else if (step.child instanceof Child.CounterTest test) {
+                tests |= test.counter.getFilterBit();
+                trueTests |= step.run.result == ResultTable.TRUE ? test.counter.getFilterBit() : 0;
+            }
+        }
+        undetermined = anyHypothesis;
+        addFilter = adds;
+        testFilter = tests;
+        trueFilter = trueTests;
+    }
+
+    static Derivation createLeaf(int result, long durationMs) {
+        return new Derivation(result, durationMs, NO_STEPS, null, null);
+    }
+
+    /** Returns whether this root derives success from observed alternatives alone. */
+    public boolean isPass() {
+        return !undetermined && result == ResultTable.PASS;
+    }
+
+    /** Returns every hypothesis at or below this span, with its time counted from this span's start. */
+    public List<Hypothesis> listHypotheses() {
+        List<Hypothesis> hypotheses = new ArrayList<>();
+        collectHypotheses(0, hypotheses);
+        return hypotheses;
+    }
+
+    /** Passes each counter test at or below this span to {@code action}, with its result. */
+    public void forEachCounterTest(BiConsumer<Child.CounterTest, Boolean> action) {
+        for (Step step : steps) {
+            if (step.child instanceof Child.CounterTest test) {
+                action.accept(test, step.run.result == ResultTable.TRUE);
+            } else if (step.run.testFilter != 0) {
+                step.run.forEachCounterTest(action);
+            }
+        }
+    }
+
+    private void collectHypotheses(long startMs, List<Hypothesis> hypotheses) {
+        for (Step step : steps) {
+            if (step.run.undetermined) {
+                step.run.collectHypotheses(startMs + step.startMs, hypotheses);
+            }
+        }
+        if (hypothesis != null) {
+            hypotheses.add(new Hypothesis(hypothesis.key, hypothesis.rule, startMs + hypothesis.timeMs));
+        }
+    }
+}

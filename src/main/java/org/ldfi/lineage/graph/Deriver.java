@@ -1,0 +1,162 @@
+package org.ldfi.lineage.graph;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the run of a {@link Scenario} from observed alternatives, with exact times and counters. One thread uses it.
+ *
+ * <p>Counter tests are resolved by iteration: derive with the last history of additions, then take the new history. A
+ * test sees only earlier additions, so each iteration extends the correct prefix of the run, and the fixed point is
+ * unique.
+ */
+public final class Deriver {
+    /** What a span does at a hypothesis. */
+    public enum AtHypothesis {
+        /** It never ends. The earliest hypothesis is then one that the real run reaches. */
+        STOP,
+        /** It follows the first alternative that was observed. The rest of the derivation is then a prediction. */
+        GUESS
+    }
+
+    private static final int MAX_ITERATIONS = 1000;
+    private static final Derivation ADDED = Derivation.createLeaf(ResultTable.OK, 0);
+    private static final Derivation TRUE = Derivation.createLeaf(ResultTable.TRUE, 0);
+    private static final Derivation FALSE = Derivation.createLeaf(ResultTable.FALSE, 0);
+
+    private final Scenario scenario;
+    private final LineageGraph graph;
+    private final AtHypothesis atHypothesis;
+    private final CounterHistory history;
+    private final RuleCache<Derivation> cache;
+    private final List<Derivation.Step> stepStack = new ArrayList<>();
+    private long workCount;
+
+    public Deriver(Scenario scenario, AtHypothesis atHypothesis) {
+        this.scenario = scenario;
+        this.graph = scenario.getGraph();
+        this.atHypothesis = atHypothesis;
+        history = new CounterHistory(graph.getCounters());
+        cache = new RuleCache<>(20_000 + 2 * graph.getRules().size());
+    }
+
+    /** Returns the number of rules derived so far, which measures effort without a clock. */
+    public long getWorkCount() {
+        return workCount;
+    }
+
+    /** Derives the run of the injected faults. Every attribute test must be decided. */
+    public Derivation deriveRun() {
+        if (graph.hasOpaqueRule()) {
+            // A hypothesis in an opaque span can add fixed points, so the result depends on the first history.
+            history.loadAdditions(ADDED);
+        }
+        for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
+            Derivation root = deriveRule(graph.getRoot(), scenario.getSites().getRoot(), 0, 0);
+            history.loadAdditions(root);
+            if (history.agreesWith(root, 0)) {
+                return root;
+            }
+        }
+        return createUnknown(new Derivation.Step[0], new Derivation.Hypothesis(0, graph.getRoot(), 0));
+    }
+
+    private Derivation deriveRule(Rule rule, Site site, long context, long startMs) {
+        long inputHash = scenario.hashInjections(rule, site, context);
+        Derivation run = cache.get(rule, inputHash);
+        if (run == null || !history.agreesWith(run, startMs)) {
+            workCount++;
+            run = followAlternatives(rule, site, context, startMs);
+            cache.put(rule, inputHash, run);
+        }
+        return run;
+    }
+
+    private Derivation followAlternatives(Rule rule, Site site, long context, long startMs) {
+        int firstStep = stepStack.size();
+        State state = rule.initialState;
+        Derivation.Hypothesis hypothesis = state == null ? new Derivation.Hypothesis(rule.key, rule, 0) : null;
+        long stageStartMs = 0;
+        while (state != null && !(state.action instanceof Action.End)) {
+            long guard = state.action instanceof Action.SelectByContext ? context : 0;
+            long stageEndMs = stageStartMs;
+            for (Child child : state.children) {
+                long offsetMs = stageStartMs + child.spec.offsetMs();
+                Derivation run = deriveChild(child, site, Child.extendContext(context, state.key), startMs + offsetMs);
+                stepStack.add(new Derivation.Step(child, state, offsetMs, run));
+                stageEndMs = Math.max(stageEndMs, offsetMs + run.durationMs);
+                if (run.result != Derivation.UNKNOWN) {
+                    guard +=
+                            graph.getResults().getGuardTerm(child, run.result) + (state.isTimed() ? run.durationMs : 0);
+                }
+            }
+            State successor = state.getSuccessor(guard);
+            boolean ended = stageEndMs < Derivation.NEVER_MS;
+            if (successor == null && ended && hypothesis == null) {
+                hypothesis = new Derivation.Hypothesis(Keys.getStateKey(state.key, guard), rule, stageEndMs);
+            }
+            // The later children of an opaque span may start before this one ends, and their additions may matter.
+            if (successor == null && (state.isTimed() || (ended && atHypothesis == AtHypothesis.GUESS))) {
+                successor = state.getFirstSuccessor();
+            }
+            stageStartMs = state.isTimed() ? 0 : stageEndMs;
+            state = ended || state.isTimed() ? successor : null;
+        }
+        Derivation.Step[] steps = popSteps(firstStep);
+        return state != null && state.action instanceof Action.End end
+                ? new Derivation(state.result, stageStartMs + end.tailMs(), steps, hypothesis, state)
+                : createUnknown(steps, hypothesis);
+    }
+
+    private Derivation deriveChild(Child child, Site site, long context, long startMs) {
+        if (child instanceof Child.Internal internal) {
+            return deriveRule(internal.rule, site, context, startMs);
+        } else if (child instanceof Child.Rpc rpc) {
+            return deriveRpc(rpc, scenario.getSites().getChild(site, rpc.nameId), context, startMs);
+        } else if (child instanceof Child.Deadline deadline) {
+            Derivation run = deriveChild(deadline.operand, site, context, startMs);
+            return wrapRun(deadline.operand, run, 0, deadline.timeoutMs, run.durationMs > deadline.timeoutMs);
+        } else if (child instanceof Child.CounterTest test) {
+            return history.evaluateTest(test, startMs) == ResultTable.TRUE ? TRUE : FALSE;
+        } else if (child instanceof Child.AttributeTest test) {
+            return scenario.isOn(test.variable) ? TRUE : FALSE;
+        }
+        return ADDED;
+    }
+
+    private Derivation deriveRpc(Child.Rpc rpc, Site site, long context, long startMs) {
+        long latencyMs = rpc.kind.latencyMs();
+        long timeoutMs = rpc.kind.timeoutMs();
+        boolean responseLost = site.isInjected(Site.RESPONSE);
+        if (site.isInjected(Site.REQUEST) || scenario.isAnyOn(rpc.blockingFaults)) {
+            return Derivation.createLeaf(ResultTable.TIMEOUT, timeoutMs);
+        } else if (scenario.isAnyOn(rpc.refusingFaults)) {
+            return responseLost || 2 * latencyMs > timeoutMs
+                    ? Derivation.createLeaf(ResultTable.TIMEOUT, timeoutMs)
+                    : Derivation.createLeaf(ResultTable.UNAVAILABLE, 2 * latencyMs);
+        }
+        Derivation run = deriveRule(rpc.handler.rule, site, rpc.getHandlerContext(context), startMs + latencyMs);
+        return wrapRun(
+                rpc.handler, run, latencyMs, timeoutMs, responseLost || run.durationMs + 2 * latencyMs > timeoutMs);
+    }
+
+    private static Derivation wrapRun(Child child, Derivation run, long latencyMs, long timeoutMs, boolean timedOut) {
+        Derivation.Step[] steps = {new Derivation.Step(child, null, latencyMs, run)};
+        return timedOut
+                ? new Derivation(ResultTable.TIMEOUT, timeoutMs, steps, null, null)
+                : new Derivation(run.result, run.durationMs + 2 * latencyMs, steps, null, null);
+    }
+
+    private static Derivation createUnknown(Derivation.Step[] steps, Derivation.@Nullable Hypothesis hypothesis) {
+        return new Derivation(Derivation.UNKNOWN, Derivation.NEVER_MS, steps, hypothesis, null);
+    }
+
+    private Derivation.Step[] popSteps(int firstStep) {
+        Derivation.Step[] steps = new Derivation.Step[stepStack.size() - firstStep];
+        for (int index = steps.length - 1; index >= 0; index--) {
+            steps[index] = stepStack.remove(stepStack.size() - 1);
+        }
+        return steps;
+    }
+}

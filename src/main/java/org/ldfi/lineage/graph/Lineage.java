@@ -1,0 +1,101 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.proto.Fragment;
+import org.ldfi.lineage.graph.proto.IncompleteRun;
+import org.ldfi.lineage.graph.proto.LineageDelta;
+import org.ldfi.lineage.graph.proto.Observation;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.Request;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+import org.ldfi.model.TraceNode;
+
+/** A worker's copy of a campaign's lineage. Any number of threads may read it while none merges a delta. */
+public final class Lineage {
+    /**
+     * One graph with the requests that it describes.
+     *
+     * @param classes sets of indexes of equivalent requests
+     */
+    public record Domain(long seed, LineageGraph graph, List<BitSet> classes, List<IncompleteRun> incompleteRuns) {}
+
+    private final List<Long> seeds;
+    private final List<Request> requests;
+    private final List<FaultKind> faultKinds;
+    private final RequestPartition partition;
+    private final Long2ObjectMap<LineageGraph> graphs = new Long2ObjectOpenHashMap<>();
+    private final LineageGraph emptyGraph;
+    private final List<IncompleteRun> incompleteRuns = new ArrayList<>();
+
+    public Lineage(List<Long> seeds, List<Request> requests, List<String> classBy, List<FaultKind> faultKinds) {
+        this.seeds = seeds;
+        this.requests = requests;
+        this.faultKinds = faultKinds;
+        partition = new RequestPartition(requests, classBy);
+        emptyGraph = new LineageGraph(faultKinds);
+        emptyGraph.mergeFragment(Fragment.getDefaultInstance());
+    }
+
+    public void mergeDelta(LineageDelta delta) {
+        partition.addTests(delta.getAttributesTraced(), delta.getAttributeTestsList());
+        for (Fragment fragment : delta.getFragmentsList()) {
+            graphs.computeIfAbsent(fragment.getGraphKey(), key -> new LineageGraph(faultKinds))
+                    .mergeFragment(fragment);
+        }
+        incompleteRuns.addAll(delta.getIncompleteRunsList());
+    }
+
+    /** Returns domains that together hold each seed and request class once, in the same order in every process. */
+    public List<Domain> listDomains() {
+        List<Domain> domains = new ArrayList<>();
+        List<List<BitSet>> groups = partition.isAttributesTraced()
+                ? List.of(partition.getClasses())
+                : partition.getClasses().stream().map(List::of).toList();
+        for (long seed : seeds) {
+            for (List<BitSet> classes : groups) {
+                Request request = requests.get(classes.get(0).nextSetBit(0));
+                long key = partition.getGraphKey(seed, request, partition.isAttributesTraced());
+                List<IncompleteRun> runs = incompleteRuns.stream()
+                        .filter(run -> run.getSeed() == seed
+                                && classes.stream().anyMatch(members -> members.get(run.getRequestIndex())))
+                        .toList();
+                domains.add(new Domain(seed, graphs.getOrDefault(key, emptyGraph), classes, runs));
+            }
+        }
+        return domains;
+    }
+
+    /** Reduces evidence to what is new. Incomplete evidence, which has no {@code root}, only splits request classes. */
+    public Observation reduceEvidence(Experiment experiment, Evidence evidence, @Nullable TraceNode root) {
+        Observation.Builder observation = Observation.newBuilder()
+                .setStructured(evidence.structured())
+                .setAttributesTraced(evidence.attributesTraced());
+        Set<SpanKind.AttributeTest> newTests = new HashSet<>();
+        for (Span span : evidence.spans()) {
+            if (span.kind() instanceof SpanKind.AttributeTest test && !partition.hasTest(test) && newTests.add(test)) {
+                observation.addAttributeTests(ActionCodec.encodeTest(test));
+            }
+        }
+        if (root != null && evidence.structured()) {
+            long key = partition.getGraphKey(experiment.seed(), experiment.request(), evidence.attributesTraced());
+            try {
+                SemanticsCheck.checkTrace(experiment, root);
+                observation.setFragment(TraceReducer.reduceTrace(graphs.getOrDefault(key, emptyGraph), root)
+                        .setGraphKey(key));
+            } catch (BrokenPromiseException exception) {
+                observation.setBrokenPromise(String.valueOf(exception.getMessage()));
+            }
+        }
+        return observation.build();
+    }
+}

@@ -1,0 +1,220 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.proto.ActionMessage;
+import org.ldfi.lineage.graph.proto.Fragment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.SpanKind;
+
+/**
+ * The rules that were observed under one seed, for requests that may share them.
+ *
+ * <p>A <em>variable</em> is something that rules in different parts of the tree can have in common: a fault that is
+ * not tied to one path, a counter or an attribute test. Ids depend only on the order of the merged fragments. Any
+ * number of threads may read the graph while none merges.
+ */
+public final class LineageGraph {
+    private final Long2ObjectMap<State> states = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Action> actions = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Rule> rulesByKey = new Long2ObjectOpenHashMap<>();
+    private final List<Rule> rules = new ArrayList<>();
+    private final Dictionary<Object> variables = new Dictionary<>();
+    private final Dictionary<String> rpcNames = new Dictionary<>();
+    private final Map<String, Counter> countersByKey = new HashMap<>();
+    private final List<Counter> counters = new ArrayList<>();
+    private final ResultTable results = new ResultTable();
+    private final List<FaultKind> faultKinds;
+    private final Rule root;
+    private boolean opaqueRuleSeen;
+
+    LineageGraph(List<FaultKind> faultKinds) {
+        this.faultKinds = faultKinds;
+        root = getOrCreateRule(RuleScope.ROOT);
+    }
+
+    public Rule getRoot() {
+        return root;
+    }
+
+    public List<Rule> getRules() {
+        return rules;
+    }
+
+    public List<Counter> getCounters() {
+        return counters;
+    }
+
+    public ResultTable getResults() {
+        return results;
+    }
+
+    /** Returns each variable's {@link Fault}, counter key or {@link SpanKind.AttributeTest}, by id. */
+    public List<Object> getVariables() {
+        return variables.getValues();
+    }
+
+    /** Returns an empty bit set of variables. */
+    public long[] createVariableSet() {
+        return new long[(getVariables().size() + 63) / 64];
+    }
+
+    public boolean hasOpaqueRule() {
+        return opaqueRuleSeen;
+    }
+
+    public @Nullable State findState(long key) {
+        return states.get(key);
+    }
+
+    boolean hasAction(long key) {
+        return actions.containsKey(key);
+    }
+
+    int findVariable(Fault fault) {
+        return variables.findId(fault);
+    }
+
+    Dictionary<String> getRpcNames() {
+        return rpcNames;
+    }
+
+    /** Adds the alternatives that are new. A fragment lists a rule's states after the state that starts the rule. */
+    void mergeFragment(Fragment fragment) {
+        for (ActionMessage action : fragment.getActionsList()) {
+            actions.putIfAbsent(action.getKey(), ActionCodec.decodeAction(action));
+        }
+        for (int index = 0; index < fragment.getAlternativesCount(); index += 3) {
+            long sourceKey = fragment.getAlternatives(index);
+            long guard = fragment.getAlternatives(index + 1);
+            long key = Keys.getStateKey(sourceKey, guard);
+            if (states.containsKey(key)) {
+                continue;
+            }
+            Action action = actions.get(fragment.getAlternatives(index + 2));
+            if (sourceKey == 0) {
+                Rule rule = rulesByKey.get(key);
+                rule.initialState = createState(key, rule, action);
+            } else {
+                State source = states.get(sourceKey);
+                source.addSuccessor(guard, createState(key, source.rule, action));
+            }
+        }
+        boolean[] summarized = new boolean[rules.size()];
+        rules.forEach(rule -> summarizeRule(rule, summarized));
+    }
+
+    private State createState(long key, Rule rule, Action action) {
+        Child[] children = action instanceof Action.Stage stage
+                ? stage.children().stream().map(spec -> internChild(rule, spec)).toArray(Child[]::new)
+                : new Child[0];
+        int result = action instanceof Action.End end ? results.intern(end.result()) : -1;
+        opaqueRuleSeen |= action instanceof Action.SelectByContext;
+        State state = new State(key, rule, action, children, result);
+        states.put(key, state);
+        return state;
+    }
+
+    private Child internChild(Rule owner, ChildSpec spec) {
+        for (Child child : owner.children) {
+            if (child.spec.equals(spec)) {
+                return child;
+            }
+        }
+        Child child = linkChild(owner, owner.scope, spec);
+        child.index = owner.children.size();
+        owner.children.add(child);
+        return child;
+    }
+
+    private Child linkChild(Rule owner, RuleScope scope, ChildSpec spec) {
+        SpanKind kind = spec.kind();
+        if (kind instanceof SpanKind.Internal) {
+            return new Child.Internal(spec, linkRule(owner, scope.enter(spec)));
+        } else if (kind instanceof SpanKind.Rpc rpc) {
+            Rule handler = linkRule(owner, scope.enter(spec));
+            int[] refusing = internFaults(new Fault(FaultKind.CRASH, rpc.instance()));
+            return new Child.Rpc(spec, rpcNames.intern(spec.name()), handler, refusing, internFaults());
+        } else if (kind instanceof SpanKind.Deadline deadline) {
+            Child operand = linkChild(owner, scope.enter(spec), spec.operands().get(0));
+            return new Child.Deadline(spec, deadline.timeoutMs(), operand);
+        } else if (kind instanceof SpanKind.CounterAdd add) {
+            return new Child.CounterAdd(spec, getOrCreateCounter(add.key()));
+        } else if (kind instanceof SpanKind.CounterTest test) {
+            Counter counter = getOrCreateCounter(test.key());
+            counter.minThreshold = Math.min(counter.minThreshold, test.atLeast());
+            counter.maxThreshold = Math.max(counter.maxThreshold, test.atLeast());
+            return new Child.CounterTest(spec, counter, test);
+        }
+        return new Child.AttributeTest(spec, variables.intern(kind));
+    }
+
+    private int[] internFaults(Fault... faults) {
+        return Arrays.stream(faults)
+                .filter(fault -> faultKinds.contains(fault.kind()))
+                .mapToInt(variables::intern)
+                .toArray();
+    }
+
+    private Rule linkRule(Rule parent, RuleScope scope) {
+        Rule rule = getOrCreateRule(scope);
+        if (!rule.parents.contains(parent)) {
+            rule.parents.add(parent);
+        }
+        return rule;
+    }
+
+    private Rule getOrCreateRule(RuleScope scope) {
+        return rulesByKey.computeIfAbsent(scope.key(), key -> {
+            rules.add(new Rule(scope, rules.size()));
+            return rules.get(rules.size() - 1);
+        });
+    }
+
+    private Counter getOrCreateCounter(String key) {
+        return countersByKey.computeIfAbsent(key, absent -> {
+            counters.add(new Counter(counters.size(), variables.intern(key)));
+            return counters.get(counters.size() - 1);
+        });
+    }
+
+    private void summarizeRule(Rule rule, boolean[] summarized) {
+        if (!summarized[rule.index]) {
+            summarized[rule.index] = true;
+            rule.variables = createVariableSet();
+            rule.contextual = rule.initialState != null && rule.initialState.action instanceof Action.SelectByContext;
+            rule.children.forEach(child -> summarizeChild(rule, child, summarized));
+        }
+    }
+
+    private void summarizeChild(Rule rule, Child child, boolean[] summarized) {
+        if (child instanceof Child.Internal internal) {
+            summarizeRule(internal.rule, summarized);
+            rule.variables = Bits.union(rule.variables, internal.rule.variables);
+            rule.rpcNameMask |= internal.rule.rpcNameMask;
+            rule.contextual |= internal.rule.contextual;
+        } else if (child instanceof Child.Rpc rpc) {
+            summarizeRule(rpc.handler.rule, summarized);
+            rule.variables = Bits.union(rule.variables, rpc.handler.rule.variables);
+            Arrays.stream(rpc.refusingFaults).forEach(variable -> Bits.set(rule.variables, variable, true));
+            Arrays.stream(rpc.blockingFaults).forEach(variable -> Bits.set(rule.variables, variable, true));
+            rule.rpcNameMask |= 1L << rpc.nameId;
+            rule.contextual |= rpc.kind.input() == null && rpc.handler.rule.contextual;
+        } else if (child instanceof Child.Deadline deadline) {
+            summarizeChild(rule, deadline.operand, summarized);
+        } else if (child instanceof Child.CounterAdd add) {
+            Bits.set(rule.variables, add.counter.variable, true);
+        } else if (child instanceof Child.CounterTest test) {
+            Bits.set(rule.variables, test.counter.variable, true);
+        } else {
+            Bits.set(rule.variables, ((Child.AttributeTest) child).variable, true);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.ldfi.model.Results;
+
+/** The ids of the span results of one graph. */
+public final class ResultTable {
+    public static final int PASS = 0;
+    public static final int OK = 1;
+    public static final int TIMEOUT = 2;
+    public static final int UNAVAILABLE = 3;
+    public static final int TRUE = 4;
+    public static final int FALSE = 5;
+
+    private final Dictionary<String> names = new Dictionary<>();
+    private final LongArrayList keys = new LongArrayList();
+
+    ResultTable() {
+        List.of(Results.PASS, Results.OK, Results.TIMEOUT, Results.UNAVAILABLE, Results.TRUE, Results.FALSE)
+                .forEach(this::intern);
+    }
+
+    int intern(String result) {
+        int id = names.intern(result);
+        if (id == keys.size()) {
+            keys.add(Keys.hashText(result));
+        }
+        return id;
+    }
+
+    public String getName(int id) {
+        return names.getValues().get(id);
+    }
+
+    /** Returns the term that {@code child} adds to its stage's guard when it ends with the result {@code id}. */
+    public long getGuardTerm(Child child, int id) {
+        return Keys.getGuardTerm(child.slotKey, keys.getLong(id));
+    }
+}

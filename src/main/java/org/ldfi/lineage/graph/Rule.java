@@ -1,0 +1,33 @@
+package org.ldfi.lineage.graph;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code internal} span under one input: a tree of states, with one branch for each observed alternative. */
+public final class Rule {
+    public final long key;
+    /** The position in {@link LineageGraph#getRules}. */
+    public final int index;
+    /** The distinct children of all states. A child's {@link Child#index} is its position here. */
+    public final List<Child> children = new ArrayList<>(2);
+    /** The rules that start this one. */
+    public final List<Rule> parents = new ArrayList<>(1);
+
+    /** The first state, or null if the rule has never run. */
+    public @Nullable State initialState;
+    /** The variables that occur in this rule or below it. */
+    long[] variables = {};
+    /** Bit {@code nameId % 64} is set for each rpc that this rule starts, directly or through nested rules. */
+    long rpcNameMask;
+    /** Whether the behaviour depends on the history of the enclosing spans. */
+    public boolean contextual;
+
+    final RuleScope scope;
+
+    Rule(RuleScope scope, int index) {
+        this.scope = scope;
+        this.key = scope.key();
+        this.index = index;
+    }
+}

@@ -1,0 +1,33 @@
+package org.ldfi.lineage.graph;
+
+import org.ldfi.model.SpanKind;
+
+/**
+ * The position from which a rule's children are named. Reduction and linking both derive rule keys here.
+ *
+ * @param key the key of the enclosing rule
+ * @param depth the number of enclosing rpcs. It is part of a handler's key, so that the graph has no cycle.
+ * @param service the service that runs the rule, or empty for the client
+ */
+record RuleScope(long key, int depth, String service) {
+    static final RuleScope ROOT = new RuleScope(1, 0, "");
+
+    RuleScope enter(ChildSpec child) {
+        if (child.kind() instanceof SpanKind.Rpc rpc) {
+            String callee = getService(rpc.instance());
+            long message = rpc.input() == null ? getNestedKey(child) : Keys.hashText(rpc.input());
+            return new RuleScope(Keys.combine(message, Keys.hashText(callee) + depth), depth + 1, callee);
+        }
+        String input = child.kind() instanceof SpanKind.Internal internal ? internal.input() : null;
+        return new RuleScope(Keys.combine(getNestedKey(child), Keys.hashText(input)), depth, service);
+    }
+
+    private long getNestedKey(ChildSpec child) {
+        return Keys.combine(key, Keys.hashText(child.name()));
+    }
+
+    private static String getService(String instance) {
+        int separator = instance.lastIndexOf('.');
+        return separator < 0 ? instance : instance.substring(0, separator);
+    }
+}

@@ -1,0 +1,179 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.Request;
+import org.ldfi.model.SpanKind;
+
+/**
+ * A partial assignment, which one thread changes as it searches. A fault is injected, excluded or undecided. An
+ * attribute test is true (on), false (off) or undecided. A counter that is on is tracked by the bounds.
+ */
+public final class Scenario {
+    private final LineageGraph graph;
+    private final SiteTree sites;
+    private final IntArrayList injectedFaults = new IntArrayList();
+    private final IntList attributeVariables = new IntArrayList();
+    private final long[] on;
+    private final long[] off;
+    /** The variables that a derivation reads: all but the counters. */
+    private final long[] onWithoutCounters;
+
+    public Scenario(LineageGraph graph, FaultFilter filter) {
+        this.graph = graph;
+        sites = new SiteTree(graph, filter);
+        on = graph.createVariableSet();
+        off = graph.createVariableSet();
+        onWithoutCounters = graph.createVariableSet();
+        Predicate<Fault> isInScope = filter.toPredicate();
+        for (int variable = 0; variable < graph.getVariables().size(); variable++) {
+            Object value = graph.getVariables().get(variable);
+            if (value instanceof Fault fault) {
+                Bits.set(off, variable, !isInScope.test(fault));
+            } else if (value instanceof SpanKind.AttributeTest) {
+                attributeVariables.add(variable);
+            }
+        }
+    }
+
+    public LineageGraph getGraph() {
+        return graph;
+    }
+
+    public SiteTree getSites() {
+        return sites;
+    }
+
+    /** Returns a live view of the injected faults. */
+    public IntList getInjectedFaults() {
+        return injectedFaults;
+    }
+
+    public boolean isOn(int variable) {
+        return Bits.get(on, variable);
+    }
+
+    public boolean isAnyOn(int[] variables) {
+        for (int variable : variables) {
+            if (isOn(variable)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes a variable or a fault. */
+    public boolean isUndecided(int number) {
+        return number < 0
+                ? sites.getSite(number).isUndecided(SiteTree.getDrop(number))
+                : !Bits.get(on, number) && !Bits.get(off, number);
+    }
+
+    /** Injects a fault that is not injected, or takes back one that is. */
+    public void setInjected(int fault, boolean injected) {
+        if (injected) {
+            injectedFaults.add(fault);
+        } else {
+            injectedFaults.removeInt(injectedFaults.lastIndexOf(fault));
+        }
+        if (fault >= 0) {
+            setOn(fault, injected);
+        } else {
+            sites.getSite(fault).injectedDrops ^= 1 << SiteTree.getDrop(fault);
+            recordDropDecision(fault, injected ? 1 : -1, true);
+        }
+    }
+
+    /** Makes {@code faults}, which must not be the live view, the only injected ones. */
+    public void replaceInjected(IntList faults) {
+        while (!injectedFaults.isEmpty()) {
+            setInjected(injectedFaults.topInt(), false);
+        }
+        faults.forEach(fault -> setInjected(fault, true));
+    }
+
+    /** Excludes an undecided fault, or takes back its exclusion. */
+    public void setExcluded(int fault, boolean excluded) {
+        if (fault >= 0) {
+            Bits.set(off, fault, excluded);
+        } else {
+            sites.getSite(fault).excludedDrops ^= 1 << SiteTree.getDrop(fault);
+            recordDropDecision(fault, excluded ? 1 : -1, false);
+        }
+    }
+
+    public void setTracked(Counter counter, boolean tracked) {
+        Bits.set(on, counter.variable, tracked);
+    }
+
+    /** Returns the variables of the attribute tests that are true for {@code request}. */
+    public long[] evaluateAttributes(Request request) {
+        long[] trueTests = graph.createVariableSet();
+        for (int variable : attributeVariables) {
+            Bits.set(
+                    trueTests,
+                    variable,
+                    ((SpanKind.AttributeTest) graph.getVariables().get(variable)).matches(request));
+        }
+        return trueTests;
+    }
+
+    /** Decides each attribute test on which all of {@code requests} agree, and leaves the others undecided. */
+    public void setAttributes(List<long[]> requests) {
+        for (int index = 0; index < attributeVariables.size(); index++) {
+            int variable = attributeVariables.getInt(index);
+            int trueCount = 0;
+            for (long[] trueTests : requests) {
+                trueCount += Bits.get(trueTests, variable) ? 1 : 0;
+            }
+            setOn(variable, trueCount == requests.size());
+            Bits.set(off, variable, trueCount == 0);
+        }
+    }
+
+    /** Returns a hash of all that a derivation of {@code rule} at {@code site} reads, apart from counter values. */
+    long hashInjections(Rule rule, Site site, long context) {
+        long hash = Bits.hashCommon(onWithoutCounters, rule.variables);
+        for (int index = 0; index < site.decidedChildren.size(); index++) {
+            Site child = site.decidedChildren.get(index);
+            hash += (rule.rpcNameMask >> child.nameId & 1) * child.injectedHash;
+        }
+        return rule.contextual ? Keys.combine(hash, context) : hash;
+    }
+
+    /** Returns a hash of every decision that matters to {@code rule} at {@code site}. */
+    public long hashDecisions(Rule rule, Site site, long context) {
+        long hash = Bits.hashCommon(on, rule.variables) + Long.rotateLeft(Bits.hashCommon(off, rule.variables), 31);
+        for (int index = 0; index < site.decidedChildren.size(); index++) {
+            Site child = site.decidedChildren.get(index);
+            hash += (rule.rpcNameMask >> child.nameId & 1) * (child.injectedHash + child.excludedHash);
+        }
+        return Keys.combine(rule.contextual ? Keys.combine(hash, context) : hash, site.filterState);
+    }
+
+    private void setOn(int variable, boolean value) {
+        Bits.set(on, variable, value);
+        Bits.set(onWithoutCounters, variable, value);
+    }
+
+    private void recordDropDecision(int fault, int change, boolean isInjection) {
+        long term = change * Keys.combine(fault, isInjection ? 1 : 2);
+        for (Site site = sites.getSite(fault); site.parent != null; site = site.parent) {
+            if (isInjection) {
+                site.injectedHash += term;
+            } else {
+                site.excludedHash += term;
+            }
+            site.decisionCount += change;
+            if (site.decisionCount == 0) {
+                site.parent.decidedChildren.remove(site);
+            } else if (site.decisionCount == 1 && change == 1) {
+                site.parent.decidedChildren.add(site);
+            }
+        }
+    }
+}

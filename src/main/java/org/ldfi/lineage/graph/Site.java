@@ -1,0 +1,56 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An attempt path, with what a {@link Scenario} has decided about its two drops. */
+public final class Site {
+    /** The index of {@code drop-request} in a site's drops. */
+    public static final int REQUEST = 0;
+    /** The index of {@code drop-response} in a site's drops. */
+    public static final int RESPONSE = 1;
+
+    final int id;
+    final @Nullable Site parent;
+    final int nameId;
+    /** The filter's position after this path and a slash. Sites with equal ones are filtered alike below. */
+    final int filterState;
+
+    @Nullable
+    Int2ObjectMap<Site> children;
+    /** The children with a decision at or below them. */
+    final List<Site> decidedChildren = new ArrayList<>(0);
+
+    /** Bit masks over the two drops. */
+    int injectedDrops;
+
+    int excludedDrops;
+    /** The number of decisions at or below this site, and a hash of those of each sort. */
+    int decisionCount;
+
+    long injectedHash;
+    long excludedHash;
+
+    Site(int id, @Nullable Site parent, int nameId, int filterState, int excludedDrops) {
+        this.id = id;
+        this.parent = parent;
+        this.nameId = nameId;
+        this.filterState = filterState;
+        this.excludedDrops = excludedDrops;
+    }
+
+    public boolean isInjected(int drop) {
+        return (injectedDrops >> drop & 1) != 0;
+    }
+
+    public boolean isUndecided(int drop) {
+        return ((injectedDrops | excludedDrops) >> drop & 1) == 0;
+    }
+
+    /** Returns the fault number of one drop. Drops are negative, and other faults are variable ids. */
+    public int getFault(int drop) {
+        return ~(id * 2 + drop);
+    }
+}

@@ -1,0 +1,120 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
+
+/** The attempt paths that one thread has visited, and the conversion between fault numbers and faults. */
+public final class SiteTree {
+    private static final List<FaultKind> DROP_KINDS = List.of(FaultKind.DROP_REQUEST, FaultKind.DROP_RESPONSE);
+
+    private final LineageGraph graph;
+    private final FaultFilter filter;
+    private final List<Site> sites = new ArrayList<>();
+    private final Dictionary<List<FaultFilter.Cursor>> filterStates = new Dictionary<>();
+
+    SiteTree(LineageGraph graph, FaultFilter filter) {
+        this.graph = graph;
+        this.filter = filter;
+        sites.add(new Site(0, null, -1, filterStates.intern(createCursors(filter)), 0));
+    }
+
+    public Site getRoot() {
+        return sites.get(0);
+    }
+
+    /** Returns a site outside the run's tree, below which the filter's globs exclude nothing. */
+    public Site createDetachedSite() {
+        FaultFilter kindsOnly = new FaultFilter(filter.kinds(), List.of(), List.of());
+        sites.add(new Site(sites.size(), null, -1, filterStates.intern(createCursors(kindsOnly)), 0));
+        return sites.get(sites.size() - 1);
+    }
+
+    public Site getChild(Site parent, int nameId) {
+        if (parent.children == null) {
+            parent.children = new Int2ObjectOpenHashMap<>(4);
+        }
+        Site child = parent.children.get(nameId);
+        if (child == null) {
+            child = createChild(parent, nameId);
+            parent.children.put(nameId, child);
+        }
+        return child;
+    }
+
+    Site getSite(int dropFault) {
+        return sites.get(~dropFault / 2);
+    }
+
+    static int getDrop(int dropFault) {
+        return ~dropFault % 2;
+    }
+
+    public Fault toFault(int fault) {
+        if (fault >= 0) {
+            return (Fault) graph.getVariables().get(fault);
+        }
+        Deque<String> names = new ArrayDeque<>();
+        for (Site site = getSite(fault); site.parent != null; site = site.parent) {
+            names.push(graph.getRpcNames().getValues().get(site.nameId));
+        }
+        return new Fault(DROP_KINDS.get(getDrop(fault)), String.join("/", names));
+    }
+
+    public FaultSet toFaultSet(IntList faults) {
+        return new FaultSet(faults.intStream().mapToObj(this::toFault).toList());
+    }
+
+    /** Returns the numbers of those faults that an observed rule can reach. The others affect no derivation. */
+    public IntList toNumbers(FaultSet faults) {
+        IntList numbers = new IntArrayList();
+        for (Fault fault : faults.faults()) {
+            int drop = DROP_KINDS.indexOf(fault.kind());
+            if (drop >= 0) {
+                findSite(getRoot(), fault.subject()).ifPresent(site -> numbers.add(site.getFault(drop)));
+            } else if (graph.findVariable(fault) >= 0) {
+                numbers.add(graph.findVariable(fault));
+            }
+        }
+        return numbers;
+    }
+
+    /** A span's name may itself hold a slash, so each prefix of {@code path} is tried as the first name. */
+    private Optional<Site> findSite(Site parent, String path) {
+        int wholeId = graph.getRpcNames().findId(path);
+        Optional<Site> site = wholeId < 0 ? Optional.empty() : Optional.of(getChild(parent, wholeId));
+        for (int end = path.indexOf('/'); end >= 0 && site.isEmpty(); end = path.indexOf('/', end + 1)) {
+            int nameId = graph.getRpcNames().findId(path.substring(0, end));
+            if (nameId >= 0) {
+                site = findSite(getChild(parent, nameId), path.substring(end + 1));
+            }
+        }
+        return site;
+    }
+
+    private Site createChild(Site parent, int nameId) {
+        String name = graph.getRpcNames().getValues().get(nameId);
+        List<FaultFilter.Cursor> below = new ArrayList<>(2);
+        int excludedDrops = 0;
+        for (FaultFilter.Cursor cursor : filterStates.getValues().get(parent.filterState)) {
+            FaultFilter.Cursor atEnd = cursor.advance(name);
+            excludedDrops |= atEnd.isAccepted() ? 0 : 1 << below.size();
+            below.add(atEnd.advance("/"));
+        }
+        sites.add(new Site(sites.size(), parent, nameId, filterStates.intern(below), excludedDrops));
+        return sites.get(sites.size() - 1);
+    }
+
+    private static List<FaultFilter.Cursor> createCursors(FaultFilter filter) {
+        return DROP_KINDS.stream().map(filter::createCursor).toList();
+    }
+}

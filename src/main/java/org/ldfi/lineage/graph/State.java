@@ -1,0 +1,54 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A rule after one history of child results. */
+public final class State {
+    public final long key;
+    public final Rule rule;
+    public final Action action;
+    /** The children of an {@link Action.Stage}; otherwise empty. */
+    public final Child[] children;
+    /** The result id of an {@link Action.End}. */
+    public final int result;
+
+    private @Nullable Long2ObjectMap<State> successors;
+    private @Nullable State firstSuccessor;
+
+    State(long key, Rule rule, Action action, Child[] children, int result) {
+        this.key = key;
+        this.rule = rule;
+        this.action = action;
+        this.children = children;
+        this.result = result;
+    }
+
+    /** Returns the state that follows under {@code guard}, or null if nobody has observed that guard. */
+    public @Nullable State getSuccessor(long guard) {
+        return successors == null ? null : successors.get(guard);
+    }
+
+    public Long2ObjectMap<State> getSuccessors() {
+        return successors == null ? Long2ObjectMaps.emptyMap() : successors;
+    }
+
+    @Nullable
+    State getFirstSuccessor() {
+        return firstSuccessor;
+    }
+
+    public boolean isTimed() {
+        return action instanceof Action.Stage stage && stage.timed();
+    }
+
+    void addSuccessor(long guard, State successor) {
+        if (successors == null) {
+            successors = new Long2ObjectOpenHashMap<>(2);
+            firstSuccessor = successor;
+        }
+        successors.put(guard, successor);
+    }
+}

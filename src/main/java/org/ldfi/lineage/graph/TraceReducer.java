@@ -1,0 +1,131 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.ldfi.lineage.graph.proto.ActionMessage;
+import org.ldfi.lineage.graph.proto.Fragment;
+import org.ldfi.model.SpanKind;
+import org.ldfi.model.TraceNode;
+
+/** Reduces one trace to the alternatives that a graph does not hold yet. */
+final class TraceReducer {
+    /** A test takes no time, so it can decide which siblings start at the same moment. */
+    private static final Comparator<TraceNode> CAUSAL_ORDER = Comparator.comparingLong(TraceNode::getStartMs)
+            .thenComparingInt(TraceNode::getStage)
+            .thenComparing(span -> !(span.getKind() instanceof SpanKind.CounterTest
+                    || span.getKind() instanceof SpanKind.AttributeTest));
+
+    private final LineageGraph graph;
+    private final Fragment.Builder fragment = Fragment.newBuilder();
+    private final Long2ObjectMap<Action> newStates = new Long2ObjectOpenHashMap<>();
+    private final LongSet newActions = new LongOpenHashSet();
+
+    private TraceReducer(LineageGraph graph) {
+        this.graph = graph;
+    }
+
+    /** @throws BrokenPromiseException if the trace contradicts itself or {@code graph} */
+    static Fragment.Builder reduceTrace(LineageGraph graph, TraceNode root) {
+        TraceReducer reducer = new TraceReducer(graph);
+        reducer.reduceRule(root, RuleScope.ROOT, 0, false);
+        return reducer.fragment;
+    }
+
+    private void reduceRule(TraceNode span, RuleScope scope, long context, boolean lacksInput) {
+        if (lacksInput || ((SpanKind.Internal) span.getKind()).opaque()) {
+            reduceOpaqueRule(span, scope, context);
+            return;
+        }
+        List<TraceNode> children = span.getChildren();
+        long sourceKey = 0;
+        long guard = scope.key();
+        long stageStartMs = span.getStartMs();
+        int first = 0;
+        while (first < children.size()) {
+            int number = children.get(first).getStage();
+            List<ChildSpec> specs = new ArrayList<>();
+            for (int index = first;
+                    index < children.size() && children.get(index).getStage() == number;
+                    index++) {
+                specs.add(describeChild(children.get(index), stageStartMs));
+            }
+            sourceKey = addAlternative(span, sourceKey, guard, new Action.Stage(number, specs, false));
+            guard = 0;
+            for (ChildSpec spec : specs) {
+                TraceNode child = children.get(first++);
+                reduceChild(child, spec, scope, Child.extendContext(context, sourceKey));
+                guard += Keys.getGuardTerm(spec.getSlotKey(), Keys.hashText(child.getResult()));
+                stageStartMs = Math.max(stageStartMs, child.getEndMs());
+            }
+        }
+        if (span.getEndMs() < stageStartMs) {
+            throw new BrokenPromiseException("span '" + span.getName() + "' ends before its last stage");
+        }
+        addAlternative(span, sourceKey, guard, new Action.End(span.getResult(), span.getEndMs() - stageStartMs));
+    }
+
+    /**
+     * An opaque span may depend on when its children end. Whatever it does at some time can only depend on children
+     * that started earlier, so it is a rule with one child in each state and that child's duration in the guard.
+     */
+    private void reduceOpaqueRule(TraceNode span, RuleScope scope, long context) {
+        List<TraceNode> children = new ArrayList<>(span.getChildren());
+        children.sort(CAUSAL_ORDER);
+        long sourceKey = addAlternative(span, 0, scope.key(), new Action.SelectByContext());
+        long guard = context;
+        for (TraceNode child : children) {
+            ChildSpec spec = describeChild(child, span.getStartMs());
+            sourceKey = addAlternative(span, sourceKey, guard, new Action.Stage(child.getStage(), List.of(spec), true));
+            reduceChild(child, spec, scope, Child.extendContext(context, sourceKey));
+            guard = Keys.getGuardTerm(spec.getSlotKey(), Keys.hashText(child.getResult()))
+                    + (child.getEndMs() - child.getStartMs());
+        }
+        addAlternative(span, sourceKey, guard, new Action.End(span.getResult(), span.getEndMs() - span.getStartMs()));
+    }
+
+    private void reduceChild(TraceNode span, ChildSpec spec, RuleScope scope, long context) {
+        if (spec.kind() instanceof SpanKind.Internal) {
+            reduceRule(span, scope.enter(spec), context, false);
+        } else if (spec.kind() instanceof SpanKind.Rpc rpc) {
+            boolean lacksInput = rpc.input() == null;
+            for (TraceNode handler : span.getChildren()) {
+                reduceRule(handler, scope.enter(spec), lacksInput ? context : 0, lacksInput);
+            }
+        } else if (spec.kind() instanceof SpanKind.Deadline) {
+            reduceChild(span.getChildren().get(0), spec.operands().get(0), scope.enter(spec), context);
+        }
+    }
+
+    private static ChildSpec describeChild(TraceNode span, long originMs) {
+        if (span.getStartMs() < originMs) {
+            throw new BrokenPromiseException("span '" + span.getName() + "' starts before its stage");
+        }
+        List<ChildSpec> operands = span.getKind() instanceof SpanKind.Deadline
+                ? List.of(describeChild(span.getChildren().get(0), span.getStartMs()))
+                : List.of();
+        return new ChildSpec(span.getName(), span.getStartMs() - originMs, span.getGroup(), span.getKind(), operands);
+    }
+
+    /** Returns the key of the state that the alternative leads to. */
+    private long addAlternative(TraceNode span, long sourceKey, long guard, Action action) {
+        long key = Keys.getStateKey(sourceKey, guard);
+        State known = graph.findState(key);
+        Action expected = known != null ? known.action : newStates.putIfAbsent(key, action);
+        if (expected == null) {
+            ActionMessage message = ActionCodec.encodeAction(action);
+            if (!graph.hasAction(message.getKey()) && newActions.add(message.getKey())) {
+                fragment.addActions(message);
+            }
+            fragment.addAlternatives(sourceKey).addAlternatives(guard).addAlternatives(message.getKey());
+        } else if (!expected.equals(action)) {
+            throw new BrokenPromiseException(
+                    "span '" + span.getName() + "' behaved in two ways under the same input and child results");
+        }
+        return key;
+    }
+}

@@ -1,0 +1,34 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.ldfi.model.Fault;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.guarded.proto.ProposedRun;
+
+/** Builds a job's answer, in which each fault id is stored once. */
+final class AnswerBuilder {
+    final JobAnswer.Builder message = JobAnswer.newBuilder();
+
+    private final Map<Fault, Integer> faultIndexes = new HashMap<>();
+
+    List<Integer> encodeFaults(Workspace workspace, IntList faults) {
+        return faults.intStream()
+                .mapToObj(workspace.sites::toFault)
+                .map(fault -> faultIndexes.computeIfAbsent(fault, absent -> {
+                    message.addFaultIds(absent.getId());
+                    return message.getFaultIdsCount() - 1;
+                }))
+                .toList();
+    }
+
+    ProposedRun.Builder addRun(Workspace workspace, int classIndex, IntList faults) {
+        List<Integer> indexes = encodeFaults(workspace, faults);
+        return message.addRunsBuilder()
+                .setSeed(workspace.domain.seed())
+                .setRequestIndex(workspace.getRequestIndex(classIndex))
+                .addAllFaults(indexes);
+    }
+}

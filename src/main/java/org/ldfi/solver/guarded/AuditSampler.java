@@ -1,0 +1,43 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.ldfi.lineage.graph.Derivation;
+
+/** Samples sets that derive success, so that their runs can be compared with their derivations. */
+final class AuditSampler {
+    private static final int TRIES_PER_SAMPLE = 4;
+
+    private AuditSampler() {}
+
+    /** Adds up to {@code count} distinct sets of {@code size} faults, each reached by the run of those before it. */
+    static void sampleSets(Workspace workspace, int size, int count, SplittableRandom random, AnswerBuilder answer) {
+        Set<IncompleteRuns.Key> sampled = new HashSet<>();
+        IntList faults = workspace.scenario.getInjectedFaults();
+        for (int tryCount = 0; tryCount < TRIES_PER_SAMPLE * count && sampled.size() < count; tryCount++) {
+            int classIndex = random.nextInt(workspace.domain.classes().size());
+            workspace.scenario.replaceInjected(IntList.of());
+            Derivation run = workspace.deriveRun(classIndex);
+            while (run.isPass() && faults.size() < size) {
+                IntList reached = workspace.listReachedFaults(run);
+                if (workspace.countCrashes(faults) >= workspace.options.maxCrashes()) {
+                    reached.removeIf(workspace::isCrash);
+                }
+                if (reached.isEmpty()) {
+                    break;
+                }
+                workspace.scenario.setInjected(reached.getInt(random.nextInt(reached.size())), true);
+                run = workspace.deriveRun(classIndex);
+            }
+            if (run.isPass() && sampled.add(new IncompleteRuns.Key(classIndex, new IntOpenHashSet(faults)))) {
+                // Any member may stand for the class, which tests the promise of traced attributes too.
+                int[] members =
+                        workspace.domain.classes().get(classIndex).stream().toArray();
+                answer.addRun(workspace, classIndex, faults).setRequestIndex(members[random.nextInt(members.length)]);
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Derivation;
+
+/** The witnesses that one job has found: one for each hypothesis, or more where witnesses gave incomplete evidence. */
+final class CandidateSet {
+    private final Workspace workspace;
+    private final boolean packing;
+    private final List<Candidate> candidates = new ArrayList<>();
+    private final Set<IncompleteRuns.Key> candidateKeys = new HashSet<>();
+    private final Long2IntOpenHashMap witnessCounts = new Long2IntOpenHashMap();
+    private @Nullable Candidate blocking;
+
+    CandidateSet(Workspace workspace, boolean packing) {
+        this.workspace = workspace;
+        this.packing = packing;
+    }
+
+    /** Returns the witnesses. The list is empty only if no search met an undetermined set that is worth a run. */
+    List<Candidate> getCandidates() {
+        return candidates.isEmpty() && blocking != null ? List.of(blocking) : candidates;
+    }
+
+    /** Records that the injected faults are undetermined because of a hypothesis that another search covers. */
+    void recordBlocking(int classIndex) {
+        if (blocking == null) {
+            blocking =
+                    new Candidate(classIndex, new IntArrayList(workspace.scenario.getInjectedFaults()), LongList.of());
+        }
+    }
+
+    boolean needsWitness(long hypothesisKey) {
+        return witnessCounts.get(hypothesisKey) < workspace.incompleteRuns.getWitnessQuota(hypothesisKey);
+    }
+
+    /** Records that another job proposes the witness of a hypothesis. */
+    void markWitnessed(long hypothesisKey) {
+        witnessCounts.addTo(hypothesisKey, 1);
+    }
+
+    /** Returns whether the injected faults, which reach {@code hypotheses}, are worth a run. */
+    boolean isWorthRunning(int classIndex, List<Derivation.Hypothesis> hypotheses) {
+        boolean mayLoseEvidence = hypotheses.stream()
+                .anyMatch(hypothesis -> workspace.incompleteRuns.getWitnessQuota(hypothesis.key()) > 1);
+        // In a pack, a superset of a failing set costs nothing, and spares the search for a better witness.
+        return (packing && !mayLoseEvidence)
+                || !(workspace.incompleteRuns.contains(classIndex, workspace.scenario.getInjectedFaults())
+                        || workspace.hasSubset(classIndex, status -> status == Workspace.Status.FAIL));
+    }
+
+    /** Adds the injected faults as the witness of those of {@code hypotheses} that still need one, if any do. */
+    boolean addInjected(int classIndex, List<Derivation.Hypothesis> hypotheses) {
+        IntList faults = new IntArrayList(workspace.scenario.getInjectedFaults());
+        LongList claims = LongArrayList.toList(hypotheses.stream()
+                .mapToLong(Derivation.Hypothesis::key)
+                .distinct()
+                .filter(this::needsWitness));
+        if (claims.isEmpty() || !candidateKeys.add(new IncompleteRuns.Key(classIndex, new IntOpenHashSet(faults)))) {
+            return false;
+        }
+        claims.forEach(this::markWitnessed);
+        return candidates.add(new Candidate(classIndex, faults, claims));
+    }
+}

@@ -1,0 +1,115 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.FailurePath;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.DerivedTrace;
+import org.ldfi.lineage.graph.ResultTable;
+import org.ldfi.lineage.graph.proto.IncompleteRun;
+import org.ldfi.model.Cause;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.guarded.bounds.Bound;
+import org.ldfi.solver.guarded.proto.FailingGroup;
+import org.ldfi.solver.guarded.proto.Job;
+
+/** Finds the minimal failing sets of one size. The list is complete once no set of that size reaches a hypothesis. */
+final class FailureGoal implements Goal {
+    private record CausedSet(Cause cause, IntList faults) {}
+
+    private record GroupKey(Cause cause, BitSet classes) {}
+
+    private final Workspace workspace;
+    private final int size;
+    private final Map<CausedSet, BitSet> classesBySet = new LinkedHashMap<>();
+
+    private FailureGoal(Workspace workspace, int size) {
+        this.workspace = workspace;
+        this.size = size;
+    }
+
+    /** Adds the sets of the job's part to {@code answer}, and returns false if it stopped at the work limit. */
+    static boolean enumerateSets(Workspace workspace, Job job, AnswerBuilder answer) {
+        FailureGoal goal = new FailureGoal(workspace, job.getSize());
+        if (!BranchAndBound.search(workspace, goal, job)) {
+            return false;
+        }
+        goal.addDerivedSets(answer);
+        if (job.getBranches().getIndex() == 0) {
+            workspace.incompleteRuns.getRuns().forEach((key, run) -> goal.addIncompleteRun(key, run, answer));
+        }
+        return true;
+    }
+
+    @Override
+    public @Nullable Bound findAlarm(int budget) {
+        Bound[] bounds = workspace.evaluator.boundRule(workspace.graph.getRoot(), workspace.sites.getRoot(), 0, budget);
+        return Goal.findCheapest(
+                bounds,
+                bound -> bound.getTag() != ResultTable.PASS
+                        && bound.getTag() != Bound.UNKNOWN
+                        && !bound.needsAdditions());
+    }
+
+    @Override
+    public void acceptSet(int classIndex, Derivation run, Workspace.Status status) {
+        IntList faults = workspace.scenario.getInjectedFaults();
+        if (!run.undetermined && !workspace.incompleteRuns.contains(classIndex, faults) && isMinimal(classIndex)) {
+            Cause cause = FailurePath.traceFailure(DerivedTrace.ofRoot(run, workspace.graph))
+                    .cause();
+            classesBySet
+                    .computeIfAbsent(new CausedSet(cause, new IntArrayList(faults)), absent -> new BitSet())
+                    .set(classIndex);
+        }
+    }
+
+    @Override
+    public boolean isSatisfied() {
+        return false;
+    }
+
+    private boolean isMinimal(int classIndex) {
+        return workspace.scenario.getInjectedFaults().size() == size
+                && !workspace.hasSubset(classIndex, status -> status != Workspace.Status.PASS);
+    }
+
+    private void addDerivedSets(AnswerBuilder answer) {
+        Map<GroupKey, FailingGroup.Builder> groups = new HashMap<>();
+        classesBySet.forEach((set, classes) -> {
+            FailingGroup.Builder group = groups.computeIfAbsent(
+                    new GroupKey(set.cause(), classes),
+                    absent -> addGroup(classes, answer)
+                            .setService(set.cause().service())
+                            .setSubject(set.cause().subject())
+                            .setMechanism(set.cause().mechanism()));
+            group.setSetCount(group.getSetCount() + 1).addAllFaults(answer.encodeFaults(workspace, set.faults()));
+        });
+    }
+
+    private void addIncompleteRun(IncompleteRuns.Key key, IncompleteRun run, AnswerBuilder answer) {
+        IntList faults = new IntArrayList(key.faults());
+        workspace.scenario.replaceInjected(faults);
+        if (isMinimal(key.classIndex())) {
+            BitSet classes = new BitSet();
+            classes.set(key.classIndex());
+            addGroup(classes, answer)
+                    .setIncompleteRequestIndex(run.getRequestIndex())
+                    .setSetCount(1)
+                    .addAllFaults(answer.encodeFaults(workspace, faults));
+        }
+    }
+
+    private FailingGroup.Builder addGroup(BitSet classes, AnswerBuilder answer) {
+        BitSet requests = new BitSet();
+        classes.stream().mapToObj(workspace.domain.classes()::get).forEach(requests::or);
+        return answer.message
+                .addFailingGroupsBuilder()
+                .setSeed(workspace.domain.seed())
+                .setRequests(SolverCodec.encodeBitSet(requests));
+    }
+}

@@ -1,0 +1,90 @@
+package org.ldfi.solver.guarded;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.StrategyContext;
+import org.ldfi.solver.guarded.proto.FailingGroup;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+
+/** Reports the failing sets of finished enumerations, each once for each request. */
+final class FailureReporter {
+    private record SeededSet(long seed, FaultSet faults) {}
+
+    private final SearchOptions options;
+    private final StrategyContext context;
+    /** The sets of the current size that an enumeration on incomplete lineage has reported. */
+    private final Map<SeededSet, BitSet> earlyReports = new HashMap<>();
+
+    private boolean hasReports;
+
+    FailureReporter(SearchOptions options, StrategyContext context) {
+        this.options = options;
+        this.context = context;
+    }
+
+    /** @param isFinal whether this is the last enumeration of its size */
+    void reportSets(JobBatch batch, boolean isFinal, int round) {
+        for (JobAnswer answer : batch.getAnswers()) {
+            List<Fault> faults =
+                    answer.getFaultIdsList().stream().map(Fault::parse).toList();
+            for (FailingGroup group : answer.getFailingGroupsList()) {
+                BitSet requests = SolverCodec.decodeBitSet(group.getRequests());
+                for (int index = 0; index < group.getSetCount(); index++) {
+                    List<Integer> indexes =
+                            group.getFaultsList().subList(index * batch.getSize(), (index + 1) * batch.getSize());
+                    reportSet(group, requests, decodeFaults(faults, indexes), isFinal, round);
+                }
+            }
+        }
+        if (isFinal) {
+            earlyReports.clear();
+        }
+    }
+
+    boolean hasReports() {
+        return hasReports;
+    }
+
+    void forgetReports() {
+        hasReports = false;
+        earlyReports.clear();
+    }
+
+    static FaultSet decodeFaults(List<Fault> faults, List<Integer> indexes) {
+        return new FaultSet(indexes.stream().map(faults::get).toList());
+    }
+
+    private void reportSet(FailingGroup group, BitSet requests, FaultSet faults, boolean isFinal, int round) {
+        SeededSet key = new SeededSet(group.getSeed(), faults);
+        BitSet unreported = (BitSet) requests.clone();
+        unreported.andNot(earlyReports.getOrDefault(key, new BitSet()));
+        if (!unreported.isEmpty()) {
+            hasReports = true;
+            context.reportFailingSet(group.getSeed(), unreported, faults, getCause(group, faults), round);
+        }
+        if (!isFinal) {
+            earlyReports.computeIfAbsent(key, absent -> new BitSet()).or(requests);
+        }
+    }
+
+    private Cause getCause(FailingGroup group, FaultSet faults) {
+        if (!group.hasIncompleteRequestIndex()) {
+            return new Cause(Outcome.VIOLATION, group.getService(), group.getSubject(), group.getMechanism());
+        }
+        Request request = options.requests().get(group.getIncompleteRequestIndex());
+        Judgement judgement = context.getJudgement(new Experiment(group.getSeed(), request, faults));
+        return Objects.requireNonNull(Objects.requireNonNull(judgement).cause());
+    }
+}

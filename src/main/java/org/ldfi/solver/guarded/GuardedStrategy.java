@@ -1,0 +1,274 @@
+package org.ldfi.solver.guarded;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.ldfi.lineage.graph.BrokenPromiseException;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.solver.Purpose;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.Strategy;
+import org.ldfi.solver.StrategyContext;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.guarded.proto.JobKind;
+import org.ldfi.solver.guarded.proto.ProposedRun;
+
+/**
+ * The coordinator's half of the guarded search.
+ *
+ * <p>Each round publishes one lineage delta, gathers witnesses and runs them. Beside that, sizes are completed in
+ * order: prove that no set of the size reaches a hypothesis, enumerate its failing sets, and audit it. No delta is
+ * published while a job is open, so all jobs of a batch see the same lineage. What they prove stays true, because a
+ * derivation without hypotheses never changes.
+ */
+public final class GuardedStrategy implements Strategy {
+    /** The number of distinct requests in the first round, which reveal the attribute tests sooner. */
+    private static final int FIRST_ROUND_REQUESTS = 8;
+
+    private final SearchOptions options;
+    private final StrategyContext context;
+    private final LineageLedger ledger;
+    private final JobPlanner planner;
+    private final FailureReporter reporter;
+    private final List<JobBatch> batches = new ArrayList<>();
+    private final Set<Experiment> awaitedRuns = new HashSet<>();
+    private final Map<Experiment, Integer> auditSizesByRun = new HashMap<>();
+
+    /** No set up to this size reaches a hypothesis, apart from sets that ran and supersets of failing sets. */
+    private int determinedSize = -1;
+    /** Every minimal failing set up to this size has been reported. */
+    private int enumeratedSize = -1;
+    /** The audits up to this size have been opened. */
+    private int auditedSize;
+
+    private int gatheredSize;
+    private boolean isEnumerationFinal;
+    private int lastRound;
+    private int publishedRound;
+    private int publishedClassCount;
+    private int roundRunCount;
+    private long candidateCount;
+    private boolean stopped;
+
+    public GuardedStrategy(SearchOptions options, StrategyContext context) {
+        this.options = options;
+        this.context = context;
+        ledger = new LineageLedger(options);
+        planner = new JobPlanner(options, context, ledger);
+        reporter = new FailureReporter(options, context);
+    }
+
+    @Override
+    public void start() {
+        int requestCount = options.packing() == SearchOptions.Packing.OFF ? 1 : FIRST_ROUND_REQUESTS;
+        for (long seed : options.seeds()) {
+            getRequestClasses().stream()
+                    .limit(Math.min(requestCount, options.workerCount()))
+                    .forEach(requests -> {
+                        Request request = options.requests().get(requests.nextSetBit(0));
+                        requestRun(new Experiment(seed, request, FaultSet.EMPTY), Purpose.CANDIDATE, 0);
+                    });
+        }
+        for (Experiment guess : options.warmStart()) {
+            boolean isPack = guess.faults().size() > options.maxFaults();
+            if (!isPack || options.packing() != SearchOptions.Packing.OFF) {
+                requestRun(
+                        guess,
+                        isPack ? Purpose.PACK : Purpose.CANDIDATE,
+                        guess.faults().size());
+            }
+        }
+    }
+
+    @Override
+    public void acceptResult(
+            Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs) {
+        if (stopped) {
+            return;
+        }
+        planner.recordExperiment(elapsedMs);
+        try {
+            if (!ledger.addResult(experiment, judgement, observation)) {
+                stopped = true;
+                context.fallBackToWholeRun("the target's evidence is not marked as structured");
+                return;
+            }
+        } catch (BrokenPromiseException exception) {
+            fallBack(String.valueOf(exception.getMessage()));
+            return;
+        }
+        if (auditSizesByRun.remove(experiment) != null && judgement.outcome() != Outcome.PASS) {
+            fallBack("the audit ran [" + experiment.faults() + "], which derives success, and it did not pass");
+        } else if (awaitedRuns.remove(experiment)) {
+            lastRound = Math.max(lastRound, round);
+            startRoundIfIdle();
+        }
+    }
+
+    @Override
+    public void acceptAnswer(long jobId, ByteString bytes) {
+        JobAnswer answer = SolverCodec.parseMessage(JobAnswer.parser(), bytes);
+        if (!answer.getBrokenPromise().isEmpty()) {
+            fallBack(answer.getBrokenPromise());
+            return;
+        }
+        JobBatch batch =
+                batches.stream().filter(open -> open.hasJob(jobId)).findFirst().orElseThrow();
+        requestProposedRuns(batch, answer);
+        batch.acceptAnswer(jobId, answer);
+        if (batch.isFinished()) {
+            batches.remove(batch);
+            finishBatch(batch);
+            startRoundIfIdle();
+        }
+    }
+
+    @Override
+    public int getCompleteSize() {
+        int size = Math.min(enumeratedSize, auditedSize);
+        for (JobBatch batch : batches) {
+            size = batch.getKind() == JobKind.AUDIT ? Math.min(size, batch.getSize() - 1) : size;
+        }
+        for (int auditSize : auditSizesByRun.values()) {
+            size = Math.min(size, auditSize - 1);
+        }
+        return stopped ? -1 : size;
+    }
+
+    @Override
+    public List<BitSet> getRequestClasses() {
+        return ledger.getPartition().getClasses();
+    }
+
+    @Override
+    public long getPendingCandidateCount() {
+        return roundRunCount == 0 ? 0 : candidateCount * awaitedRuns.size() / roundRunCount;
+    }
+
+    @Override
+    public List<String> getPromises() {
+        if (ledger.getPartition().isAttributesTraced()) {
+            return List.of("determinism", "structured", "attributes_traced");
+        }
+        return options.classBy().isEmpty()
+                ? List.of("determinism", "structured")
+                : List.of("determinism", "structured", "class_by");
+    }
+
+    private void startRoundIfIdle() {
+        if (stopped || !awaitedRuns.isEmpty() || !batches.isEmpty() || enumeratedSize == options.maxFaults()) {
+            return;
+        }
+        if (getRequestClasses().size() != publishedClassCount && ledger.hasIncompleteRun()) {
+            forgetIncompleteRunsOfOtherRequests();
+        }
+        context.publishDelta(ledger.drainDelta());
+        publishedRound = lastRound;
+        publishedClassCount = getRequestClasses().size();
+        roundRunCount = 0;
+        gatheredSize = planner.shouldPack() ? options.maxFaults() : enumeratedSize + 1;
+        if (determinedSize < gatheredSize) {
+            batches.add(planner.openBatch(JobKind.GATHER, gatheredSize));
+        }
+        completeNextSize();
+    }
+
+    /** An incomplete run stands for its whole class, so after a split it no longer stands for the other half. */
+    private void forgetIncompleteRunsOfOtherRequests() {
+        determinedSize = -1;
+        enumeratedSize = -1;
+        if (reporter.hasReports()) {
+            reporter.forgetReports();
+            context.withdrawConclusions("a new attribute test split the request classes; their sets are derived again");
+        }
+    }
+
+    private void completeNextSize() {
+        int size = enumeratedSize + 1;
+        if (size > options.maxFaults()
+                || batches.stream()
+                        .anyMatch(open -> open.getKind() == JobKind.PROVE || open.getKind() == JobKind.ENUMERATE)) {
+            return;
+        }
+        if (determinedSize >= size) {
+            openAudit(size);
+            openEnumeration(size, true);
+        } else if (size < gatheredSize) {
+            batches.add(planner.openBatch(JobKind.PROVE, size));
+        }
+    }
+
+    private void openEnumeration(int size, boolean isFinal) {
+        isEnumerationFinal = isFinal;
+        batches.add(planner.openBatch(JobKind.ENUMERATE, size));
+    }
+
+    private void openAudit(int size) {
+        while (auditedSize < size) {
+            batches.add(planner.openBatch(JobKind.AUDIT, ++auditedSize));
+        }
+    }
+
+    private void finishBatch(JobBatch batch) {
+        if (batch.getKind() == JobKind.ENUMERATE) {
+            reporter.reportSets(batch, isEnumerationFinal, publishedRound);
+            enumeratedSize = isEnumerationFinal ? batch.getSize() : enumeratedSize;
+            if (isEnumerationFinal || determinedSize >= batch.getSize()) {
+                completeNextSize();
+            }
+        } else if (batch.getKind() == JobKind.AUDIT) {
+            return;
+        } else if (batch.getCandidateCount() == 0) {
+            determinedSize = Math.max(determinedSize, batch.getSize());
+            completeNextSize();
+        } else if (batch.getKind() == JobKind.PROVE) {
+            // A derived failure whose subsets pass is minimal whatever else is open, so it need not wait.
+            openEnumeration(batch.getSize(), false);
+        } else if (roundRunCount == 0 && !ledger.hasUnpublishedResult()) {
+            fallBack("a fault set that has run cannot be derived from its own evidence");
+        } else {
+            candidateCount = batch.getCandidateCount();
+        }
+    }
+
+    private void requestProposedRuns(JobBatch batch, JobAnswer answer) {
+        List<Fault> faults = answer.getFaultIdsList().stream().map(Fault::parse).toList();
+        for (ProposedRun run : answer.getRunsList()) {
+            Experiment experiment = new Experiment(
+                    run.getSeed(),
+                    options.requests().get(run.getRequestIndex()),
+                    FailureReporter.decodeFaults(faults, run.getFaultsList()));
+            if (batch.getKind() != JobKind.AUDIT) {
+                requestRun(experiment, run.getPacked() ? Purpose.PACK : Purpose.CANDIDATE, run.getSize());
+            } else if (context.getJudgement(experiment) == null) {
+                auditSizesByRun.merge(experiment, batch.getSize(), Math::min);
+                context.requestExperiment(experiment, Purpose.AUDIT, batch.getSize(), publishedRound + 1);
+            }
+        }
+    }
+
+    private void requestRun(Experiment experiment, Purpose purpose, int priority) {
+        if (context.getJudgement(experiment) == null && awaitedRuns.add(experiment)) {
+            roundRunCount++;
+            context.requestExperiment(experiment, purpose, priority, publishedRound + 1);
+        }
+    }
+
+    /** A contradiction does not show which promise is false, so none but determinism is kept. */
+    private void fallBack(String reason) {
+        stopped = true;
+        context.distrustAttributes();
+        context.fallBackToWholeRun(reason);
+    }
+}

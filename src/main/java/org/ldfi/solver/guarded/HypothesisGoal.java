@@ -1,0 +1,104 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.Rule;
+import org.ldfi.lineage.graph.Site;
+import org.ldfi.solver.guarded.bounds.Bound;
+import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.JobKind;
+
+/**
+ * Finds witnesses for the hypotheses of one rule, or proves that no set in scope reaches them. Searching rule by rule
+ * keeps the false alarms of independent rules from multiplying.
+ */
+final class HypothesisGoal implements Goal {
+    /** A search that other rules' hypotheses stop this often is left for the next round, which knows more. */
+    private static final int BLOCKED_LIMIT = 64;
+
+    private final Workspace workspace;
+    private final Rule rule;
+    private final Site detachedSite;
+    private final CandidateSet candidates;
+    private final int candidateLimit;
+    private int blockedCount;
+
+    private HypothesisGoal(Workspace workspace, Rule rule, Site detachedSite, CandidateSet candidates, int limit) {
+        this.workspace = workspace;
+        this.rule = rule;
+        this.detachedSite = detachedSite;
+        this.candidates = candidates;
+        candidateLimit = limit;
+        workspace.evaluator.setGoal(rule, candidates::needsWitness);
+    }
+
+    /** Searches the job's rules, and returns the keys of those for which it reached the work limit. */
+    static LongList searchRules(Workspace workspace, Job job, CandidateSet candidates) {
+        LongSet listedKeys = new LongOpenHashSet(job.getRuleKeysList());
+        LongList unfinishedKeys = new LongArrayList();
+        Site detachedSite = workspace.sites.createDetachedSite();
+        int limit = job.getKind() == JobKind.PROVE ? 1 : Integer.MAX_VALUE;
+        for (Rule rule : workspace.graph.getRules()) {
+            if (listedKeys.isEmpty()
+                    ? WitnessPlanner.contains(job.getRules(), rule.key)
+                    : listedKeys.contains(rule.key)) {
+                HypothesisGoal goal = new HypothesisGoal(workspace, rule, detachedSite, candidates, limit);
+                workspace.scenario.replaceInjected(IntList.of());
+                workspace.selectClasses(workspace.getAllClasses());
+                if (!goal.isSatisfied()
+                        && (rule.contextual || goal.findLocalAlarm(job.getSize()) != null)
+                        && !BranchAndBound.search(workspace, goal, job)) {
+                    unfinishedKeys.add(rule.key);
+                }
+            }
+        }
+        return unfinishedKeys;
+    }
+
+    @Override
+    public @Nullable Bound findAlarm(int budget) {
+        IntList injected = workspace.scenario.getInjectedFaults();
+        // Without injected drops, the rule behaves alike at all its sites, so it can be bounded without its ancestors.
+        if (!rule.contextual && !injected.isEmpty() && injected.intStream().allMatch(fault -> fault >= 0)) {
+            Bound local = findLocalAlarm(budget);
+            if (local == null || local.getSharedCount() > 0) {
+                return local;
+            }
+        }
+        Bound[] bounds = workspace.evaluator.boundRule(workspace.graph.getRoot(), workspace.sites.getRoot(), 0, budget);
+        return Goal.findCheapest(bounds, bound -> bound.getTag() == Bound.GOAL && !bound.needsAdditions());
+    }
+
+    @Override
+    public void acceptSet(int classIndex, Derivation run, Workspace.Status status) {
+        List<Derivation.Hypothesis> hypotheses = run.listHypotheses();
+        if (status != Workspace.Status.UNDETERMINED || !candidates.isWorthRunning(classIndex, hypotheses)) {
+            return;
+        }
+        List<Derivation.Hypothesis> own = workspace.predictRun(classIndex).listHypotheses().stream()
+                .filter(hypothesis -> hypothesis.rule() == rule)
+                .toList();
+        if (candidates.addInjected(classIndex, own)) {
+            workspace.evaluator.setGoal(rule, candidates::needsWitness);
+        } else {
+            blockedCount += own.isEmpty() ? 1 : 0;
+            candidates.recordBlocking(classIndex);
+        }
+    }
+
+    @Override
+    public boolean isSatisfied() {
+        return candidates.getCandidates().size() >= candidateLimit || blockedCount > BLOCKED_LIMIT;
+    }
+
+    private @Nullable Bound findLocalAlarm(int budget) {
+        return Goal.findCheapest(
+                workspace.evaluator.boundRule(rule, detachedSite, 0, budget), bound -> bound.getTag() == Bound.GOAL);
+    }
+}

@@ -1,0 +1,107 @@
+package org.ldfi.solver.guarded;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.ldfi.lineage.graph.BrokenPromiseException;
+import org.ldfi.lineage.graph.FragmentLedger;
+import org.ldfi.lineage.graph.RequestPartition;
+import org.ldfi.lineage.graph.proto.LineageDelta;
+import org.ldfi.lineage.graph.proto.Observation;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+
+/** The coordinator's record of all observations, from which it publishes deltas. */
+final class LineageLedger {
+    private final RequestPartition partition;
+    private final Map<Request, Integer> requestIndexes = new HashMap<>();
+    private final Long2ObjectMap<FragmentLedger> ledgers = new Long2ObjectLinkedOpenHashMap<>();
+    private final LineageDelta.Builder unpublished = LineageDelta.newBuilder();
+    private boolean hasObservation;
+    private boolean hasIncompleteRun;
+    private boolean hasUnpublishedResult;
+    private int stateCount;
+
+    LineageLedger(SearchOptions options) {
+        partition = new RequestPartition(options.requests(), options.classBy());
+        for (int index = 0; index < options.requests().size(); index++) {
+            requestIndexes.putIfAbsent(options.requests().get(index), index);
+        }
+    }
+
+    RequestPartition getPartition() {
+        return partition;
+    }
+
+    int getStateCount() {
+        return stateCount;
+    }
+
+    boolean hasUnpublishedResult() {
+        return hasUnpublishedResult;
+    }
+
+    boolean hasIncompleteRun() {
+        return hasIncompleteRun;
+    }
+
+    /**
+     * Returns false if the evidence is complete but not structured.
+     *
+     * @throws BrokenPromiseException if the evidence contradicts the protocol or earlier evidence
+     */
+    boolean addResult(Experiment experiment, Judgement judgement, ByteString observation) {
+        hasUnpublishedResult = true;
+        if (judgement.outcome() == Outcome.MISSING_EVIDENCE) {
+            hasIncompleteRun = true;
+            unpublished
+                    .addIncompleteRunsBuilder()
+                    .setSeed(experiment.seed())
+                    .setRequestIndex(Objects.requireNonNull(requestIndexes.get(experiment.request())))
+                    .addAllFaults(experiment.faults().getIds());
+        }
+        Observation parsed = SolverCodec.parseMessage(Observation.parser(), observation);
+        if (parsed.getStructured()) {
+            addObservation(parsed);
+        }
+        return parsed.getStructured() || judgement.outcome() == Outcome.MISSING_EVIDENCE;
+    }
+
+    /** Returns what is new since the last call. */
+    ByteString drainDelta() {
+        ledgers.values().forEach(ledger -> ledger.drainInto(unpublished));
+        ByteString delta = unpublished
+                .setAttributesTraced(partition.isAttributesTraced())
+                .build()
+                .toByteString();
+        unpublished.clear();
+        hasUnpublishedResult = false;
+        return delta;
+    }
+
+    private void addObservation(Observation observation) {
+        if (!observation.getBrokenPromise().isEmpty()) {
+            throw new BrokenPromiseException(observation.getBrokenPromise());
+        }
+        if (hasObservation && observation.getAttributesTraced() != partition.isAttributesTraced()) {
+            throw new BrokenPromiseException("attributes_traced differs between runs");
+        }
+        hasObservation = true;
+        unpublished.addAllAttributeTests(
+                partition.addTests(observation.getAttributesTraced(), observation.getAttributeTestsList()));
+        if (observation.hasFragment()) {
+            FragmentLedger ledger =
+                    ledgers.computeIfAbsent(observation.getFragment().getGraphKey(), FragmentLedger::new);
+            stateCount -= ledger.getStateCount();
+            ledger.mergeFragment(observation.getFragment());
+            stateCount += ledger.getStateCount();
+        }
+    }
+}

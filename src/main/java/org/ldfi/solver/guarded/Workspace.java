@@ -1,0 +1,184 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.ldfi.lineage.graph.Bits;
+import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.Deriver;
+import org.ldfi.lineage.graph.Lineage;
+import org.ldfi.lineage.graph.LineageGraph;
+import org.ldfi.lineage.graph.Scenario;
+import org.ldfi.lineage.graph.Site;
+import org.ldfi.lineage.graph.SiteTree;
+import org.ldfi.model.Fault;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.guarded.bounds.BoundEvaluator;
+import org.ldfi.solver.guarded.bounds.Witness;
+
+/** What one job needs to evaluate fault sets in one domain. Request classes are named by their index in the domain. */
+final class Workspace {
+    /** What is known about the injected faults for one class. */
+    enum Status {
+        PASS,
+        /** It derives failure, or ran and gave incomplete evidence. */
+        FAIL,
+        UNDETERMINED
+    }
+
+    final SearchOptions options;
+    final Lineage.Domain domain;
+    final LineageGraph graph;
+    final Scenario scenario;
+    final SiteTree sites;
+    final BoundEvaluator evaluator;
+    final IncompleteRuns incompleteRuns;
+
+    private final Deriver deriver;
+    private final Deriver predictor;
+    private final List<long[]> attributesByClass = new ArrayList<>();
+
+    Workspace(SearchOptions options, Lineage.Domain domain) {
+        this.options = options;
+        this.domain = domain;
+        graph = domain.graph();
+        scenario = new Scenario(graph, options.filter());
+        sites = scenario.getSites();
+        evaluator = new BoundEvaluator(scenario);
+        deriver = new Deriver(scenario, Deriver.AtHypothesis.STOP);
+        predictor = new Deriver(scenario, Deriver.AtHypothesis.GUESS);
+        for (int classIndex = 0; classIndex < domain.classes().size(); classIndex++) {
+            attributesByClass.add(scenario.evaluateAttributes(options.requests().get(getRequestIndex(classIndex))));
+        }
+        incompleteRuns = new IncompleteRuns();
+        incompleteRuns.loadRuns(this);
+    }
+
+    /** Returns the request that stands for a class in experiments. */
+    int getRequestIndex(int classIndex) {
+        return domain.classes().get(classIndex).nextSetBit(0);
+    }
+
+    int findClass(int requestIndex) {
+        int classIndex = 0;
+        while (!domain.classes().get(classIndex).get(requestIndex)) {
+            classIndex++;
+        }
+        return classIndex;
+    }
+
+    BitSet getAllClasses() {
+        BitSet classes = new BitSet();
+        classes.set(0, attributesByClass.size());
+        return classes;
+    }
+
+    boolean hasAttribute(int classIndex, int variable) {
+        return Bits.get(attributesByClass.get(classIndex), variable);
+    }
+
+    /** Returns the first of {@code classes} that agrees with the most attribute assumptions. */
+    int chooseClass(BitSet classes, List<Witness.Assumption> assumptions) {
+        int bestClass = -1;
+        int bestScore = -1;
+        for (int classIndex = classes.nextSetBit(0); classIndex >= 0; classIndex = classes.nextSetBit(classIndex + 1)) {
+            int score = 0;
+            for (Witness.Assumption assumption : assumptions) {
+                if (assumption.test() instanceof Child.AttributeTest test
+                        && hasAttribute(classIndex, test.variable) == assumption.result()) {
+                    score++;
+                }
+            }
+            if (score > bestScore) {
+                bestClass = classIndex;
+                bestScore = score;
+            }
+        }
+        return bestClass;
+    }
+
+    /** Makes the bounds cover each of {@code classes}. */
+    void selectClasses(BitSet classes) {
+        scenario.setAttributes(classes.stream().mapToObj(attributesByClass::get).toList());
+    }
+
+    Derivation deriveRun(int classIndex) {
+        scenario.setAttributes(List.of(attributesByClass.get(classIndex)));
+        return deriver.deriveRun();
+    }
+
+    /** Derives the run with a guess at each hypothesis, to learn which hypotheses it would probably reach. */
+    Derivation predictRun(int classIndex) {
+        scenario.setAttributes(List.of(attributesByClass.get(classIndex)));
+        return predictor.deriveRun();
+    }
+
+    Status getStatus(int classIndex, Derivation run) {
+        if (run.isPass()) {
+            return Status.PASS;
+        }
+        return !run.undetermined || incompleteRuns.contains(classIndex, scenario.getInjectedFaults())
+                ? Status.FAIL
+                : Status.UNDETERMINED;
+    }
+
+    /** Returns whether the status of some proper subset of the injected faults is accepted. */
+    boolean hasSubset(int classIndex, Predicate<Status> isAccepted) {
+        IntList faults = new IntArrayList(scenario.getInjectedFaults());
+        boolean found = false;
+        for (int members = 0; members < (1 << faults.size()) - 1 && !found; members++) {
+            IntList subset = new IntArrayList();
+            for (int index = 0; index < faults.size(); index++) {
+                if ((members >> index & 1) != 0) {
+                    subset.add(faults.getInt(index));
+                }
+            }
+            scenario.replaceInjected(subset);
+            found = isAccepted.test(getStatus(classIndex, deriveRun(classIndex)));
+        }
+        scenario.replaceInjected(faults);
+        return found;
+    }
+
+    boolean isCrash(int fault) {
+        return fault >= 0
+                && graph.getVariables().get(fault) instanceof Fault value
+                && value.kind().isCrash();
+    }
+
+    int countCrashes(IntList faults) {
+        return (int) faults.intStream().filter(this::isCrash).count();
+    }
+
+    /** Returns the undecided faults that can change {@code run}, in the order of the run. */
+    IntList listReachedFaults(Derivation run) {
+        IntSet faults = new IntLinkedOpenHashSet();
+        collectFaults(run, sites.getRoot(), faults);
+        faults.removeIf((int fault) -> !scenario.isUndecided(fault));
+        return new IntArrayList(faults);
+    }
+
+    long getWorkCount() {
+        return evaluator.getWorkCount() + 4 * deriver.getWorkCount();
+    }
+
+    private void collectFaults(Derivation run, Site site, IntSet faults) {
+        for (Derivation.Step step : run.steps) {
+            Site inner = site;
+            if (step.child() instanceof Child.Rpc rpc) {
+                inner = sites.getChild(site, rpc.nameId);
+                faults.addAll(IntList.of(rpc.refusingFaults));
+                faults.addAll(IntList.of(rpc.blockingFaults));
+                faults.add(inner.getFault(Site.REQUEST));
+                faults.add(inner.getFault(Site.RESPONSE));
+            }
+            collectFaults(step.run(), inner, faults);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package org.ldfi.solver.guarded.bounds;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Bits;
+
+/**
+ * Covers the runs of a span that end alike and use at least the same number of undecided faults.
+ *
+ * <p>Drops in different spans are different faults, so their counts add. A crash can act in many spans, so the bound
+ * keeps the set that its shared faults come from, and two bounds can share only what is in both sets. A bound is
+ * changed only by the {@link BoundSet} that is building it.
+ */
+public final class Bound {
+    /** The tag of runs that reach a hypothesis that the search is looking for. */
+    public static final long GOAL = -1;
+    /** The tag of runs that reach some other hypothesis. */
+    public static final long UNKNOWN = -2;
+
+    static final long[] NO_FAULTS = {};
+
+    /** A result id, {@link #GOAL} or {@link #UNKNOWN}; within a stage, the guard so far. */
+    long tag;
+
+    int dropCount;
+    int sharedCount;
+    /** Each covered run uses at least {@link #sharedCount} of these variables. */
+    long[] sharedFaults = NO_FAULTS;
+    /** The range of the duration. After a hypothesis, both are the earliest time at which anything may happen. */
+    long minMs;
+
+    long maxMs;
+
+    @Nullable
+    CounterEvents events;
+
+    /** The witness with the fewest counters assumed to have reached a threshold, and that number. */
+    @Nullable
+    Witness plainWitness;
+
+    int assumedCount;
+
+    @Nullable
+    Witness fastestWitness;
+
+    @Nullable
+    Witness slowestWitness;
+    /** The next bound with the same tag and event signature in the set that is being built. */
+    @Nullable
+    Bound next;
+
+    public long getTag() {
+        return tag;
+    }
+
+    public int getDropCount() {
+        return dropCount;
+    }
+
+    public int getSharedCount() {
+        return sharedCount;
+    }
+
+    public int getCost() {
+        return dropCount + sharedCount;
+    }
+
+    public long[] getSharedFaults() {
+        return sharedFaults;
+    }
+
+    public @Nullable Witness getWitness() {
+        return plainWitness;
+    }
+
+    public int getAssumedCount() {
+        return assumedCount;
+    }
+
+    /** Returns whether some counter test is assumed true without enough additions in the span. */
+    public boolean needsAdditions() {
+        return events != null && events.needsAdditions();
+    }
+
+    boolean isUndetermined() {
+        return tag == GOAL || tag == UNKNOWN;
+    }
+
+    static Bound create(long tag, long durationMs, @Nullable Witness witness) {
+        Bound bound = new Bound();
+        bound.tag = tag;
+        bound.minMs = durationMs;
+        bound.maxMs = durationMs;
+        bound.setWitness(witness);
+        return bound;
+    }
+
+    void setWitness(@Nullable Witness witness) {
+        plainWitness = witness;
+        fastestWitness = witness;
+        slowestWitness = witness;
+    }
+
+    /** Returns a copy with another tag and duration. */
+    Bound copy(long newTag, long newMinMs, long newMaxMs) {
+        Bound bound = new Bound();
+        bound.tag = newTag;
+        bound.dropCount = dropCount;
+        bound.sharedCount = sharedCount;
+        bound.sharedFaults = sharedFaults;
+        bound.minMs = newMinMs;
+        bound.maxMs = newMaxMs;
+        bound.events = events;
+        bound.plainWitness = plainWitness;
+        bound.assumedCount = assumedCount;
+        bound.fastestWitness = fastestWitness;
+        bound.slowestWitness = slowestWitness;
+        return bound;
+    }
+
+    /** Returns a copy whose span starts {@code leadMs} earlier and ends {@code tailMs} later. */
+    Bound pad(long newTag, long leadMs, long tailMs) {
+        long addedMs = isUndetermined() ? leadMs : leadMs + tailMs;
+        Bound bound = copy(newTag, minMs + addedMs, maxMs + addedMs);
+        bound.events = events == null ? null : events.shift(leadMs, leadMs, tailMs);
+        return bound;
+    }
+
+    /** Returns whether this bound covers every run of {@code other}, which has the same tag and event signature. */
+    boolean covers(Bound other) {
+        return dropCount <= other.dropCount
+                && sharedCount <= other.sharedCount
+                && minMs <= other.minMs
+                && (maxMs >= other.maxMs || isUndetermined())
+                && assumedCount <= other.assumedCount
+                && (sharedCount == 0 || Bits.containsAll(sharedFaults, other.sharedFaults))
+                && (events == null || events.covers(Objects.requireNonNull(other.events)));
+    }
+}

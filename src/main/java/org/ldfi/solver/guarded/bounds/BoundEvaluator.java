@@ -1,0 +1,270 @@
+package org.ldfi.solver.guarded.bounds;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Action;
+import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Keys;
+import org.ldfi.lineage.graph.Rule;
+import org.ldfi.lineage.graph.RuleCache;
+import org.ldfi.lineage.graph.Scenario;
+import org.ldfi.lineage.graph.Site;
+import org.ldfi.lineage.graph.State;
+
+/**
+ * Computes, bottom-up, bounds that cover every run of a rule under the scenario's injected faults plus at most
+ * {@code budget} undecided ones. One thread uses it.
+ *
+ * <p>The bounds are a pure function of the graph, the scenario and the goal, so that jobs on different workers take
+ * the same branches.
+ */
+public final class BoundEvaluator {
+    private static final Bound[] NONE = {};
+    private static final Bound[] START = {Bound.create(0, 0, null)};
+
+    /** Receives what one rule's own states can reach. */
+    public interface Listener {
+        /** {@code prefix} bounds the rule's run up to the state that starts {@code child}. */
+        void onChild(Child child, long context, Bound[] prefix);
+
+        /** {@code bounds} lead to the hypothesis {@code key}. */
+        void onHypothesis(long key, Bound[] bounds);
+    }
+
+    private final Scenario scenario;
+    private final NetworkBounds network;
+    private final RuleCache<Bound[]> cache;
+    private final boolean[] containsGoal;
+    private final List<Rule> goalAncestors = new ArrayList<>();
+    private @Nullable Rule goalRule;
+    private LongPredicate isGoalHypothesis = key -> false;
+    private long goalVersion;
+    private long workCount;
+
+    public BoundEvaluator(Scenario scenario) {
+        this.scenario = scenario;
+        int ruleCount = scenario.getGraph().getRules().size();
+        network = new NetworkBounds(scenario);
+        cache = new RuleCache<>(10_000 + 4 * ruleCount);
+        containsGoal = new boolean[ruleCount];
+    }
+
+    /** Returns the number of pairs of bounds combined so far, which measures effort without a clock. */
+    public long getWorkCount() {
+        return workCount;
+    }
+
+    /** Tags some hypotheses of {@code rule} as {@link Bound#GOAL}. Call it again when the predicate changes. */
+    public void setGoal(Rule rule, LongPredicate isGoal) {
+        goalAncestors.forEach(ancestor -> containsGoal[ancestor.index] = false);
+        goalAncestors.clear();
+        markAncestors(rule);
+        goalRule = rule;
+        isGoalHypothesis = isGoal;
+        goalVersion++;
+    }
+
+    public Bound[] boundRule(Rule rule, Site site, long context, int budget) {
+        long inputHash = scenario.hashDecisions(rule, site, context)
+                + Keys.combine(budget, containsGoal[rule.index] ? goalVersion : 0);
+        Bound[] bounds = cache.get(rule, inputHash);
+        if (bounds == null) {
+            bounds = new RuleEvaluation(rule, site, context, budget, null).evaluate();
+            cache.put(rule, inputHash, bounds);
+        }
+        return bounds;
+    }
+
+    public void inspectRule(Rule rule, Site site, long context, int budget, Listener listener) {
+        new RuleEvaluation(rule, site, context, budget, listener).evaluate();
+    }
+
+    private void markAncestors(Rule rule) {
+        if (!containsGoal[rule.index]) {
+            containsGoal[rule.index] = true;
+            goalAncestors.add(rule);
+            rule.parents.forEach(this::markAncestors);
+        }
+    }
+
+    private Bound[] boundChild(Child child, Site site, long context, int budget) {
+        if (child instanceof Child.Internal internal) {
+            return boundRule(internal.rule, site, context, budget);
+        } else if (child instanceof Child.Rpc rpc) {
+            Site attempt = scenario.getSites().getChild(site, rpc.nameId);
+            Bound[] handler = network.mayRunHandler(rpc, attempt)
+                    ? boundRule(rpc.handler.rule, attempt, rpc.getHandlerContext(context), budget)
+                    : NONE;
+            workCount += handler.length;
+            return network.boundRpc(rpc, attempt, handler, budget);
+        } else if (child instanceof Child.Deadline deadline) {
+            return NetworkBounds.boundDeadline(deadline, boundChild(deadline.operand, site, context, budget), budget);
+        }
+        return network.boundLeaf(child);
+    }
+
+    /** One walk over the states of a rule. */
+    private final class RuleEvaluation {
+        private final Rule rule;
+        private final Site site;
+        private final long context;
+        private final int budget;
+        private final @Nullable Listener listener;
+        private final BoundSet outcomes;
+        private final Bound[][] termsByChild;
+        private final Deque<State> pendingStates = new ArrayDeque<>();
+        private final Deque<Bound[]> pendingPrefixes = new ArrayDeque<>();
+
+        RuleEvaluation(Rule rule, Site site, long context, int budget, @Nullable Listener listener) {
+            this.rule = rule;
+            this.site = site;
+            this.context = context;
+            this.budget = budget;
+            this.listener = listener;
+            outcomes = new BoundSet(budget);
+            termsByChild = new Bound[rule.children.size()][];
+        }
+
+        Bound[] evaluate() {
+            enterState(rule.key, rule.initialState, START);
+            while (!pendingStates.isEmpty()) {
+                State state = pendingStates.pop();
+                Bound[] prefix = pendingPrefixes.pop();
+                if (state.action instanceof Action.SelectByContext) {
+                    enterState(Keys.getStateKey(state.key, context), state.getSuccessor(context), prefix);
+                } else if (state.isTimed()) {
+                    visitTimedStage(state, prefix);
+                } else {
+                    visitStage(state, prefix);
+                }
+            }
+            return outcomes.toArray();
+        }
+
+        private void enterState(long key, @Nullable State state, Bound[] prefix) {
+            if (prefix.length == 0) {
+                return;
+            }
+            if (state == null) {
+                addHypothesis(key, prefix);
+            } else if (state.action instanceof Action.End end) {
+                for (Bound bound : prefix) {
+                    outcomes.add(bound.pad(state.result, 0, end.tailMs()));
+                }
+            } else {
+                pendingStates.add(state);
+                pendingPrefixes.add(prefix);
+            }
+        }
+
+        private void addHypothesis(long key, Bound[] prefix) {
+            long tag = rule == goalRule && isGoalHypothesis.test(key) ? Bound.GOAL : Bound.UNKNOWN;
+            Bound hypothesis = Bound.create(tag, 0, null);
+            for (Bound bound : prefix) {
+                outcomes.addSequential(tag, bound, hypothesis);
+            }
+            if (listener != null) {
+                listener.onHypothesis(key, prefix);
+            }
+        }
+
+        private void visitStage(State state, Bound[] prefix) {
+            Bound[] stage = getTerms(state, state.children[0], prefix);
+            for (int index = 1; index < state.children.length; index++) {
+                stage = joinTerms(stage, getTerms(state, state.children[index], prefix));
+            }
+            Long2ObjectMap<BoundSet> prefixesByGuard = new Long2ObjectLinkedOpenHashMap<>(4);
+            workCount += (long) stage.length * prefix.length;
+            for (Bound ending : stage) {
+                BoundSet extended = ending.isUndetermined()
+                        ? outcomes
+                        : prefixesByGuard.computeIfAbsent(ending.tag, guard -> new BoundSet(budget));
+                for (Bound bound : prefix) {
+                    extended.addSequential(ending.isUndetermined() ? ending.tag : 0, bound, ending);
+                }
+            }
+            for (Long2ObjectMap.Entry<BoundSet> entry : prefixesByGuard.long2ObjectEntrySet()) {
+                long guard = entry.getLongKey();
+                enterState(
+                        Keys.getStateKey(state.key, guard),
+                        state.getSuccessor(guard),
+                        entry.getValue().toArray());
+            }
+        }
+
+        private Bound[] joinTerms(Bound[] stage, Bound[] terms) {
+            BoundSet joined = new BoundSet(budget);
+            workCount += (long) stage.length * terms.length;
+            for (Bound left : stage) {
+                for (Bound right : terms) {
+                    long tag = left.tag == Bound.GOAL || right.tag == Bound.GOAL
+                            ? Bound.GOAL
+                            : left.isUndetermined() || right.isUndetermined() ? Bound.UNKNOWN : left.tag + right.tag;
+                    joined.addParallel(tag, left, right);
+                }
+            }
+            return joined.toArray();
+        }
+
+        /** The children of an opaque span all count from its start, so each prefix has the duration 0. */
+        private void visitTimedStage(State state, Bound[] prefix) {
+            long offsetMs = state.children[0].spec.offsetMs();
+            for (Bound term : getTerms(state, state.children[0], prefix)) {
+                Bound started = term.copy(term.isUndetermined() ? term.tag : 0, 0, 0);
+                if (term.events != null) {
+                    started.events = term.isUndetermined() ? term.events.allowAdditionsFrom(0) : term.events.endAt(0);
+                }
+                BoundSet joined = term.isUndetermined() ? outcomes : new BoundSet(budget);
+                workCount += prefix.length;
+                for (Bound bound : prefix) {
+                    joined.addParallel(started.tag, bound, started);
+                }
+                if (!term.isUndetermined()) {
+                    enterDurations(state, term.tag + term.minMs - offsetMs, term.maxMs - term.minMs, joined.toArray());
+                }
+            }
+        }
+
+        /** Follows the guards from {@code firstGuard} to {@code firstGuard + rangeMs}, which differ in the duration. */
+        private void enterDurations(State state, long firstGuard, long rangeMs, Bound[] prefix) {
+            long observedCount = 0;
+            for (Long2ObjectMap.Entry<State> successor : state.getSuccessors().long2ObjectEntrySet()) {
+                if (Long.compareUnsigned(successor.getLongKey() - firstGuard, rangeMs) <= 0) {
+                    observedCount++;
+                    enterState(successor.getValue().key, successor.getValue(), prefix);
+                }
+            }
+            if (observedCount <= rangeMs) {
+                enterState(rangeMs == 0 ? Keys.getStateKey(state.key, firstGuard) : ~state.key, null, prefix);
+            }
+        }
+
+        /** Returns the bounds of {@code child}, counted from the start of its stage and tagged with guard terms. */
+        private Bound[] getTerms(State state, Child child, Bound[] prefix) {
+            long childContext = Child.extendContext(context, state.key);
+            if (listener != null) {
+                listener.onChild(child, childContext, prefix);
+            }
+            Bound[] terms = termsByChild[child.index];
+            if (terms == null || rule.contextual) {
+                Bound[] bounds = boundChild(child, site, childContext, budget);
+                terms = new Bound[bounds.length];
+                for (int index = 0; index < bounds.length; index++) {
+                    Bound bound = bounds[index];
+                    long tag = bound.isUndetermined()
+                            ? bound.tag
+                            : scenario.getGraph().getResults().getGuardTerm(child, (int) bound.tag);
+                    terms[index] = bound.pad(tag, child.spec.offsetMs(), 0);
+                }
+                termsByChild[child.index] = terms;
+            }
+            return terms;
+        }
+    }
+}

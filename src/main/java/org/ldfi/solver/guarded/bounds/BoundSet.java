@@ -1,0 +1,192 @@
+package org.ldfi.solver.guarded.bounds;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Bits;
+import org.ldfi.lineage.graph.Keys;
+
+/** Builds a set of bounds: it merges those of equal tag and cost, and leaves out those that another one covers. */
+final class BoundSet {
+    private static final int LINEAR_SEARCH_LIMIT = 12;
+
+    private final int budget;
+    private final Bound candidate = new Bound();
+    private long[] keys = new long[4];
+    private Bound[] chains = new Bound[4];
+    private int chainCount;
+    private int boundCount;
+    private @Nullable Long2IntOpenHashMap chainsByKey;
+
+    BoundSet(int budget) {
+        this.budget = budget;
+    }
+
+    /** Adds a copy of {@code bound}. */
+    void add(Bound bound) {
+        if (bound.getCost() <= budget) {
+            insert(bound, bound, null, false);
+        }
+    }
+
+    /** Adds the runs in which {@code second} starts when {@code first} ends. */
+    void addSequential(long tag, Bound first, Bound second) {
+        if (exceedsBudget(first, second)) {
+            return;
+        }
+        candidate.minMs = first.minMs + second.minMs;
+        candidate.maxMs = second.isUndetermined() ? candidate.minMs : first.maxMs + second.maxMs;
+        addCombination(tag, first, second, CounterEvents.combineSequential(first, second), false);
+    }
+
+    /** Adds the runs in which both start together and the span ends with the later one. */
+    void addParallel(long tag, Bound first, Bound second) {
+        if (exceedsBudget(first, second)) {
+            return;
+        }
+        if (first.isUndetermined() || second.isUndetermined()) {
+            candidate.minMs = Math.min(
+                    first.isUndetermined() ? first.minMs : Long.MAX_VALUE,
+                    second.isUndetermined() ? second.minMs : Long.MAX_VALUE);
+            candidate.maxMs = candidate.minMs;
+        } else {
+            candidate.minMs = Math.max(first.minMs, second.minMs);
+            candidate.maxMs = Math.max(first.maxMs, second.maxMs);
+        }
+        addCombination(tag, first, second, CounterEvents.combineParallel(first, second), true);
+    }
+
+    /** Returns the bounds, in which those of one tag and event signature are adjacent. */
+    Bound[] toArray() {
+        Bound[] bounds = new Bound[boundCount];
+        int count = 0;
+        for (int index = 0; index < chainCount; index++) {
+            for (Bound bound = chains[index]; bound != null; bound = bound.next) {
+                if (!isCovered(chains[index], bound)) {
+                    bounds[count++] = bound;
+                }
+            }
+        }
+        return count == boundCount ? bounds : Arrays.copyOf(bounds, count);
+    }
+
+    private boolean exceedsBudget(Bound first, Bound second) {
+        return first.dropCount + second.dropCount + Math.max(first.sharedCount, second.sharedCount) > budget;
+    }
+
+    private void addCombination(long tag, Bound first, Bound second, @Nullable CounterEvents events, boolean parallel) {
+        if (events == CounterEvents.INFEASIBLE) {
+            return;
+        }
+        candidate.tag = tag;
+        candidate.events = events;
+        candidate.dropCount = first.dropCount + second.dropCount;
+        candidate.assumedCount = first.assumedCount + second.assumedCount;
+        int fewer = Math.min(first.sharedCount, second.sharedCount);
+        int commonCount = fewer == 0 ? 0 : Bits.countCommon(first.sharedFaults, second.sharedFaults);
+        for (int overlap = Math.min(fewer, commonCount); overlap >= 0; overlap--) {
+            candidate.sharedCount = first.sharedCount + second.sharedCount - overlap;
+            if (candidate.getCost() > budget) {
+                return;
+            }
+            if (overlap == fewer) {
+                candidate.sharedFaults = first.sharedCount == second.sharedCount && fewer > 0
+                        ? Bits.intersect(first.sharedFaults, second.sharedFaults)
+                        : first.sharedCount > second.sharedCount ? first.sharedFaults : second.sharedFaults;
+            } else {
+                candidate.sharedFaults = Bits.union(first.sharedFaults, second.sharedFaults);
+                if (Bits.countCommon(candidate.sharedFaults, candidate.sharedFaults) < candidate.sharedCount) {
+                    return;
+                }
+            }
+            insert(candidate, first, second, parallel);
+        }
+    }
+
+    /** Inserts the values of {@code bound}, with the witnesses of {@code first} and {@code second}. */
+    private void insert(Bound bound, Bound first, @Nullable Bound second, boolean parallel) {
+        int chain = findChain(bound.events == null ? bound.tag : Keys.combine(bound.tag, bound.events.signature));
+        Bound sameCost = null;
+        for (Bound other = chains[chain]; other != null; other = other.next) {
+            if (other.covers(bound)) {
+                return;
+            }
+            if (other.dropCount == bound.dropCount && other.sharedCount == bound.sharedCount) {
+                sameCost = other;
+            }
+        }
+        boolean isNew = sameCost == null;
+        Bound target = sameCost == null ? bound.copy(bound.tag, bound.minMs, bound.maxMs) : sameCost;
+        if (isNew) {
+            target.next = chains[chain];
+            chains[chain] = target;
+            boundCount++;
+        } else if (bound.sharedCount > 0) {
+            target.sharedFaults = Bits.union(target.sharedFaults, bound.sharedFaults);
+        }
+        if (!isNew && target.events != null) {
+            target.events = target.events.widen(Objects.requireNonNull(bound.events));
+        }
+        if (isNew || bound.assumedCount < target.assumedCount) {
+            target.assumedCount = bound.assumedCount;
+            target.plainWitness = Witness.combine(first.plainWitness, second == null ? null : second.plainWitness);
+        }
+        if (isNew || bound.minMs < target.minMs) {
+            target.minMs = bound.minMs;
+            target.fastestWitness =
+                    Witness.combine(first.fastestWitness, second == null ? null : second.fastestWitness);
+        }
+        if (isNew || bound.maxMs > target.maxMs) {
+            target.maxMs = bound.maxMs;
+            target.slowestWitness = combineSlowest(first, second, parallel);
+        }
+    }
+
+    /** Of two parallel spans, only the later one needs to be slow. */
+    private static @Nullable Witness combineSlowest(Bound first, @Nullable Bound second, boolean parallel) {
+        if (second == null) {
+            return first.slowestWitness;
+        }
+        return Witness.combine(
+                parallel && first.maxMs < second.maxMs ? first.plainWitness : first.slowestWitness,
+                parallel && first.maxMs >= second.maxMs ? second.plainWitness : second.slowestWitness);
+    }
+
+    private static boolean isCovered(Bound chain, Bound bound) {
+        for (Bound other = chain; other != null; other = other.next) {
+            if (other.getCost() < bound.getCost() && other.covers(bound)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int findChain(long key) {
+        if (chainsByKey == null) {
+            for (int index = 0; index < chainCount; index++) {
+                if (keys[index] == key) {
+                    return index;
+                }
+            }
+        } else {
+            int index = chainsByKey.getOrDefault(key, -1);
+            if (index >= 0) {
+                return index;
+            }
+            chainsByKey.put(key, chainCount);
+        }
+        if (chainCount == keys.length) {
+            keys = Arrays.copyOf(keys, 2 * chainCount);
+            chains = Arrays.copyOf(chains, 2 * chainCount);
+        }
+        keys[chainCount++] = key;
+        if (chainsByKey == null && chainCount > LINEAR_SEARCH_LIMIT) {
+            chainsByKey = new Long2IntOpenHashMap();
+            for (int index = 0; index < chainCount; index++) {
+                chainsByKey.put(keys[index], index);
+            }
+        }
+        return chainCount - 1;
+    }
+}

@@ -1,0 +1,167 @@
+package org.ldfi.solver.guarded.bounds;
+
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Bits;
+import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.ResultTable;
+import org.ldfi.lineage.graph.Scenario;
+import org.ldfi.lineage.graph.Site;
+
+/** The bounds of the spans whose behaviour the protocol fixes, given the bounds of their children. */
+final class NetworkBounds {
+    private static final Bound[] ADDED = {Bound.create(ResultTable.OK, 0, null)};
+    private static final Bound[] TRUE = {Bound.create(ResultTable.TRUE, 0, null)};
+    private static final Bound[] FALSE = {Bound.create(ResultTable.FALSE, 0, null)};
+    private static final Witness DROP_REQUEST = new Witness.Drop(Site.REQUEST);
+    private static final Witness DROP_RESPONSE = new Witness.Drop(Site.RESPONSE);
+
+    private final Scenario scenario;
+    private final long[][] singletons;
+
+    NetworkBounds(Scenario scenario) {
+        this.scenario = scenario;
+        singletons = new long[scenario.getGraph().getVariables().size()][];
+    }
+
+    /** Returns whether the request of {@code rpc} may reach its handler. */
+    boolean mayRunHandler(Child.Rpc rpc, Site site) {
+        return !isBlocked(rpc, site) && !scenario.isAnyOn(rpc.refusingFaults);
+    }
+
+    Bound[] boundRpc(Child.Rpc rpc, Site site, Bound[] handler, int budget) {
+        long timeoutMs = rpc.kind.timeoutMs();
+        if (isBlocked(rpc, site)) {
+            return new Bound[] {Bound.create(ResultTable.TIMEOUT, timeoutMs, null)};
+        }
+        BoundSet bounds = new BoundSet(budget);
+        for (Bound answer : handler) {
+            addResponse(bounds, rpc, site, answer);
+        }
+        if (scenario.isAnyOn(rpc.refusingFaults)) {
+            addResponse(bounds, rpc, site, Bound.create(ResultTable.UNAVAILABLE, 0, null));
+        } else {
+            for (int fault : rpc.refusingFaults) {
+                if (scenario.isUndecided(fault)) {
+                    addResponse(bounds, rpc, site, createSharedFault(ResultTable.UNAVAILABLE, 0, fault));
+                }
+            }
+        }
+        // A dropped response comes first, so that it is the witness: the handler still runs, and teaches more.
+        if (site.isUndecided(Site.REQUEST)) {
+            Bound dropped = Bound.create(ResultTable.TIMEOUT, timeoutMs, DROP_REQUEST);
+            dropped.dropCount = 1;
+            bounds.add(dropped);
+        }
+        for (int fault : rpc.blockingFaults) {
+            if (scenario.isUndecided(fault)) {
+                bounds.add(createSharedFault(ResultTable.TIMEOUT, timeoutMs, fault));
+            }
+        }
+        Bound[] result = bounds.toArray();
+        for (Bound bound : result) {
+            bound.plainWitness = moveBelow(rpc, bound.plainWitness);
+            bound.fastestWitness = moveBelow(rpc, bound.fastestWitness);
+            bound.slowestWitness = moveBelow(rpc, bound.slowestWitness);
+        }
+        return result;
+    }
+
+    static Bound[] boundDeadline(Child.Deadline deadline, Bound[] operand, int budget) {
+        BoundSet bounds = new BoundSet(budget);
+        for (Bound bound : operand) {
+            addLimited(bounds, bound, deadline.timeoutMs);
+        }
+        return bounds.toArray();
+    }
+
+    Bound[] boundLeaf(Child child) {
+        if (child instanceof Child.CounterAdd add) {
+            if (!scenario.isOn(add.counter.variable)) {
+                return ADDED;
+            }
+            Bound added = Bound.create(ResultTable.OK, 0, null);
+            added.events = CounterEvents.ofAddition(add.counter);
+            return new Bound[] {added};
+        } else if (child instanceof Child.CounterTest test) {
+            return test.atLeast <= 0 ? TRUE : new Bound[] {assumeCount(test, false), assumeCount(test, true)};
+        }
+        int variable = ((Child.AttributeTest) child).variable;
+        if (!scenario.isUndecided(variable)) {
+            return scenario.isOn(variable) ? TRUE : FALSE;
+        }
+        return new Bound[] {
+            Bound.create(ResultTable.TRUE, 0, new Witness.Assumption(child, true)),
+            Bound.create(ResultTable.FALSE, 0, new Witness.Assumption(child, false))
+        };
+    }
+
+    /** An untracked counter may give either result at no cost. */
+    private Bound assumeCount(Child.CounterTest test, boolean result) {
+        Bound bound = Bound.create(result ? ResultTable.TRUE : ResultTable.FALSE, 0, null);
+        if (scenario.isOn(test.counter.variable)) {
+            bound.events = CounterEvents.ofTest(test, result);
+        } else {
+            bound.setWitness(new Witness.Assumption(test, result));
+            bound.assumedCount = result ? 1 : 0;
+        }
+        return bound;
+    }
+
+    private boolean isBlocked(Child.Rpc rpc, Site site) {
+        return site.isInjected(Site.REQUEST) || scenario.isAnyOn(rpc.blockingFaults);
+    }
+
+    private static void addResponse(BoundSet bounds, Child.Rpc rpc, Site site, Bound answer) {
+        long timeoutMs = rpc.kind.timeoutMs();
+        Bound returned = answer.pad(answer.tag, rpc.kind.latencyMs(), rpc.kind.latencyMs());
+        if (site.isInjected(Site.RESPONSE) && !answer.isUndetermined()) {
+            bounds.add(createTimeout(returned, timeoutMs, returned.plainWitness));
+            return;
+        }
+        addLimited(bounds, returned, timeoutMs);
+        if (site.isUndecided(Site.RESPONSE) && !answer.isUndetermined()) {
+            Bound dropped = createTimeout(returned, timeoutMs, Witness.combine(returned.plainWitness, DROP_RESPONSE));
+            dropped.dropCount++;
+            bounds.add(dropped);
+        }
+    }
+
+    private static void addLimited(BoundSet bounds, Bound bound, long timeoutMs) {
+        if (bound.isUndetermined()) {
+            // The caller may continue at its timeout, while the hypothesis is still ahead.
+            Bound open = bound.copy(bound.tag, Math.min(bound.minMs, timeoutMs), Math.min(bound.minMs, timeoutMs));
+            open.events = bound.events == null ? null : bound.events.allowAdditionsFrom(timeoutMs);
+            bounds.add(open);
+        } else if (bound.maxMs <= timeoutMs) {
+            bounds.add(bound);
+        } else {
+            if (bound.minMs <= timeoutMs) {
+                bounds.add(bound.copy(bound.tag, bound.minMs, timeoutMs));
+            }
+            bounds.add(createTimeout(
+                    bound, timeoutMs, bound.minMs > timeoutMs ? bound.plainWitness : bound.slowestWitness));
+        }
+    }
+
+    private static Bound createTimeout(Bound abandoned, long timeoutMs, @Nullable Witness witness) {
+        Bound bound = abandoned.copy(ResultTable.TIMEOUT, timeoutMs, timeoutMs);
+        bound.events = abandoned.events == null ? null : abandoned.events.endAt(timeoutMs);
+        bound.setWitness(witness);
+        return bound;
+    }
+
+    private Bound createSharedFault(int result, long durationMs, int variable) {
+        if (singletons[variable] == null) {
+            singletons[variable] = scenario.getGraph().createVariableSet();
+            Bits.set(singletons[variable], variable, true);
+        }
+        Bound bound = Bound.create(result, durationMs, new Witness.SharedFault(variable));
+        bound.sharedCount = 1;
+        bound.sharedFaults = singletons[variable];
+        return bound;
+    }
+
+    private static @Nullable Witness moveBelow(Child.Rpc rpc, @Nullable Witness witness) {
+        return witness == null ? null : new Witness.Below(rpc.nameId, witness);
+    }
+}

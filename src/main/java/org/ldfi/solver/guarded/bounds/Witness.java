@@ -1,0 +1,29 @@
+package org.ldfi.solver.guarded.bounds;
+
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Child;
+
+/**
+ * The choices behind one outcome, relative to the span that has it. It only guides the search: no conclusion rests on
+ * it. Null stands for no choices.
+ */
+public sealed interface Witness {
+    /** A drop at the span's own site: {@link Site#REQUEST} or {@link Site#RESPONSE}. */
+    record Drop(int drop) implements Witness {}
+
+    /** A fault that is a variable. */
+    record SharedFault(int variable) implements Witness {}
+
+    /** A result that was assumed for a counter or attribute test. */
+    record Assumption(Child test, boolean result) implements Witness {}
+
+    /** Choices at or below the site of an rpc. */
+    record Below(int nameId, Witness inner) implements Witness {}
+
+    /** The choices of two spans. */
+    record Both(Witness first, Witness second) implements Witness {}
+
+    static @Nullable Witness combine(@Nullable Witness first, @Nullable Witness second) {
+        return first == null ? second : second == null ? first : new Both(first, second);
+    }
+}
