@@ -17,6 +17,9 @@ public interface EventLoop extends Executor {
     /** Returns the time of day. It is only displayed; no decision depends on it. */
     long getEpochMs();
 
+    /** Returns a random number that identifies one start of a worker or one leadership. It is never 0. */
+    long createNonce();
+
     /** A scheduled action. */
     @FunctionalInterface
     interface Timer {

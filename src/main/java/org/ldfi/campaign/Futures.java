@@ -1,0 +1,38 @@
+package org.ldfi.campaign;
+
+/** Helpers for asynchronous calls and their exceptions. */
+public final class Futures {
+    private Futures() {}
+
+    /** Calls {@code observer} with the value or the unwrapped exception of {@code future}; the other is null. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public static <T> void observe(CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> observer) {
+        future.whenComplete(
+                (value, failure) -> observer.accept(value, failure == null ? null : unwrapFailure(failure)));
+    }
+
+    /** Completes {@code target} as {@code source} completes. */
+    public static <T> void forward(CompletableFuture<T> source, CompletableFuture<T> target) {
+        observe(source, (value, failure) -> {
+            if (failure == null) {
+                target.complete(value);
+            } else {
+                target.completeExceptionally(failure);
+            }
+        });
+    }
+
+    /** Returns the exception that a future failed with, without the wrapper that a dependent stage adds. */
+    public static Throwable unwrapFailure(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return (failure instanceof CompletionException || failure instanceof ExecutionException) && cause != null
+                ? unwrapFailure(cause)
+                : failure;
+    }
+
+    /** Returns an unexpected exception's type and message, and where it was thrown. */
+    public static String describeFailure(Throwable failure) {
+        StackTraceElement[] frames = failure.getStackTrace();
+        return failure + (frames.length == 0 ? "" : " at " + frames[0]);
+    }
+}

@@ -1,0 +1,150 @@
+package org.ldfi.campaign.scheduler;
+
+/**
+ * One coordinator: the state machine that its log drives and, while it leads, the services for workers and clients.
+ *
+ * <p>It is thread-safe. Calls are queued on the event loop and never block. The event loop's actions and the log's
+ * calls exclude each other with one lock, and the returned futures may complete while that lock is held, so their
+ * callbacks must be quick.
+ */
+public final class Coordinator implements LogStateMachine, WorkerService, ClientService {
+    private final Object lock = new Object();
+    private final ReplicatedLog log;
+    private final EventLoop loop;
+    private final CoordinatorOptions options;
+    private final CampaignStateMachine state;
+    private final Set<CompletableFuture<?>> pendingCalls = new LinkedHashSet<>();
+    private @Nullable Leader leader;
+
+    public Coordinator(ReplicatedLog log, EventLoop loop, ArchiveStore archiveStore, CoordinatorOptions options) {
+        this.log = log;
+        this.loop = loop;
+        this.options = options;
+        this.state = new CampaignStateMachine(archiveStore);
+    }
+
+    @Override
+    public void apply(long index, long term, ByteString entry) {
+        LogEntry parsed = Messages.parse(LogEntry.parser(), entry);
+        synchronized (lock) {
+            List<Message> outcomes = state.applyEntry(index, term, parsed);
+            if (leader != null && outcomes != null) {
+                leader.onEntryApplied(parsed, outcomes);
+            }
+        }
+    }
+
+    @Override
+    public Snapshot takeSnapshot() {
+        synchronized (lock) {
+            return state.takeSnapshot();
+        }
+    }
+
+    @Override
+    public void restoreSnapshot(InputStream input) throws IOException {
+        synchronized (lock) {
+            stopLeading();
+            state.restoreSnapshot(input);
+        }
+    }
+
+    @Override
+    public void startLeading(long term) {
+        synchronized (lock) {
+            stopLeading();
+            leader = new Leader(new Term(term, state, log, loop, lock, options));
+        }
+    }
+
+    @Override
+    public void stopLeading() {
+        synchronized (lock) {
+            if (leader != null) {
+                leader.stopLeading();
+                leader = null;
+            }
+            List.copyOf(pendingCalls).forEach(call -> call.completeExceptionally(new NotLeaderException()));
+            pendingCalls.clear();
+        }
+    }
+
+    @Override
+    public CompletableFuture<PollReply> poll(PollRequest request) {
+        return callLeader(current -> current.acceptPoll(request));
+    }
+
+    @Override
+    public CompletableFuture<ReportReply> report(ReportRequest request) {
+        return callLeader(current -> current.acceptReports(request));
+    }
+
+    @Override
+    public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
+        return callLeader(current -> current.acceptLeave(request));
+    }
+
+    @Override
+    public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
+        return callLeader(current -> current.getDefinition(request));
+    }
+
+    @Override
+    public CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+        return callLeader(current -> current.submit(request));
+    }
+
+    @Override
+    public CompletableFuture<CampaignStatus> getStatus(StatusRequest request) {
+        return callLeader(current -> current.getStatus(request));
+    }
+
+    @Override
+    public CompletableFuture<CampaignStatus> cancel(CancelRequest request) {
+        return callLeader(current -> current.cancel(request));
+    }
+
+    @Override
+    public CompletableFuture<ListReply> listCampaigns(ListRequest request) {
+        return callLeader(Leader::listCampaigns);
+    }
+
+    @Override
+    public CompletableFuture<ExportReply> export(ExportRequest request) {
+        return callLeader(current -> current.export(request));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatusRequest request) {
+        return callLeader(Leader::getClusterStatus);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> changeMembership(MembershipRequest request) {
+        return callLeader(current -> current.changeMembership(request));
+    }
+
+    private <T> CompletableFuture<T> callLeader(Function<Leader, CompletableFuture<T>> call) {
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        loop.execute(() -> {
+            synchronized (lock) {
+                Leader current = leader;
+                if (current == null) {
+                    reply.completeExceptionally(new NotLeaderException());
+                    return;
+                }
+                pendingCalls.add(reply);
+                CompletableFuture<T> result = current.getStart().thenCompose(ignored -> call.apply(current));
+                Futures.forward(result, reply);
+                Futures.observe(result, (value, failure) -> removeCall(reply));
+            }
+        });
+        return reply;
+    }
+
+    private void removeCall(CompletableFuture<?> reply) {
+        synchronized (lock) {
+            pendingCalls.remove(reply);
+        }
+    }
+}

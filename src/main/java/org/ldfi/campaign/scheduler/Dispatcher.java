@@ -1,0 +1,201 @@
+package org.ldfi.campaign.scheduler;
+
+/**
+ * Chooses which worker gets which task. Campaigns share the workers by start-time fair queueing on worker time. Idle
+ * slots are filled first, one task for each worker in turn; then cheap experiments are added in batches.
+ */
+final class Dispatcher {
+    /** Tasks cannot be preempted, so one that costs more than this may not take another campaign's share. */
+    private static final long RESERVATION_COST_LIMIT_US = 500_000;
+
+    private final Term term;
+    private final SessionTable sessions;
+    private final Map<Long, CampaignQueue> queuesById = new LinkedHashMap<>();
+    /** The sessions whose poll is outstanding and that may have room for a task, longest waiting first. */
+    private final Set<Session> candidates = new LinkedHashSet<>();
+
+    private long virtualTimeUs;
+    private int liveSlotCount;
+    private long nowMs;
+
+    Dispatcher(Term term, SessionTable sessions) {
+        this.term = term;
+        this.sessions = sessions;
+        for (Campaign campaign : term.state.getRunningCampaigns()) {
+            queuesById.put(campaign.getId(), new CampaignQueue(campaign, true));
+        }
+    }
+
+    Collection<CampaignQueue> getQueues() {
+        return queuesById.values();
+    }
+
+    @Nullable
+    CampaignQueue findQueue(long campaignId) {
+        return queuesById.get(campaignId);
+    }
+
+    /** Follows the campaigns that the log has started or ended, and returns whether there were any. */
+    boolean syncCampaigns() {
+        boolean hasChanged = queuesById.values().removeIf(queue -> {
+            boolean hasEnded = !queue.campaign.isRunning() || !queue.search.equals(queue.campaign.getSearch());
+            if (hasEnded) {
+                for (Session session : sessions.getSessions()) {
+                    session.releaseLeases(entry -> entry.queue.equals(queue));
+                    session.clearTrouble(queue);
+                    offerSession(session);
+                }
+            }
+            return hasEnded;
+        });
+        for (Campaign campaign : term.state.getRunningCampaigns()) {
+            if (!queuesById.containsKey(campaign.getId())) {
+                queuesById.put(campaign.getId(), new CampaignQueue(campaign, false));
+                hasChanged = true;
+            }
+        }
+        return hasChanged;
+    }
+
+    /** Signals that {@code session} has polled or has lost a lease. */
+    void offerSession(Session session) {
+        if (canAccept(session)) {
+            candidates.add(session);
+        }
+    }
+
+    void onTick() {
+        nowMs = term.getTimeMs();
+        liveSlotCount = sessions.countLiveSlots();
+        candidates.removeIf(session -> !canAccept(session));
+        for (CampaignQueue queue : queuesById.values()) {
+            queue.updateOverdueEntries(nowMs);
+            queue.updatePeakDemand(nowMs);
+        }
+    }
+
+    /** Leases tasks, and returns the sessions whose {@link Session#grantedEntries} must be sent. */
+    Set<Session> assignTasks() {
+        nowMs = term.getTimeMs();
+        Set<Session> served = new LinkedHashSet<>();
+        if (!hasWork()) {
+            return served;
+        }
+        Queue<Session> idle = new ArrayDeque<>();
+        List<Session> busy = new ArrayList<>();
+        for (Iterator<Session> iterator = candidates.iterator(); iterator.hasNext() && hasWork(); ) {
+            Session session = iterator.next();
+            if (!canAccept(session)) {
+                iterator.remove();
+            } else if (!session.hasFreeSlot()) {
+                busy.add(session);
+            } else if (assignTask(session)) {
+                served.add(session);
+                idle.add(session);
+            }
+        }
+        fillSessions(idle, Session::hasFreeSlot, served);
+        busy.addAll(served);
+        fillSessions(new ArrayDeque<>(busy), session -> session.hasBatchRoom(1), served);
+        candidates.removeAll(served);
+        return served;
+    }
+
+    private void fillSessions(Queue<Session> rotation, Predicate<Session> hasRoom, Set<Session> served) {
+        while (!rotation.isEmpty() && hasWork()) {
+            Session session = rotation.remove();
+            if (hasRoom.test(session) && assignTask(session)) {
+                served.add(session);
+                rotation.add(session);
+            }
+        }
+    }
+
+    private boolean assignTask(Session session) {
+        TaskEntry chosen = null;
+        for (CampaignQueue queue : queuesById.values()) {
+            if (!queue.hasWork() || session.isBackingOff(queue, nowMs)) {
+                continue;
+            }
+            // A campaign earns no credit while it has no work.
+            queue.virtualTimeUs = Math.max(queue.virtualTimeUs, virtualTimeUs);
+            if (chosen == null || queue.virtualTimeUs < chosen.queue.virtualTimeUs) {
+                TaskEntry entry = queue.findNextEntry(next -> isEligible(session, next), session.hasFreeSlot(), nowMs);
+                if (entry != null && fitsWorker(session, entry) && !takesReservedSlot(entry)) {
+                    chosen = entry;
+                }
+            }
+        }
+        if (chosen == null) {
+            return false;
+        }
+        virtualTimeUs = chosen.queue.virtualTimeUs;
+        session.addLease(chosen, nowMs);
+        session.grantedEntries.add(chosen);
+        return true;
+    }
+
+    /** Keeps the end of a queue for the workers that become idle first, rather than in one worker's batch. */
+    private boolean fitsWorker(Session session, TaskEntry entry) {
+        return session.hasFreeSlot()
+                || !entry.queue.isBatchable(entry.task)
+                || (long) session.getLeaseCount() * Math.max(1, liveSlotCount)
+                        <= (long) session.getSlotCount() * (entry.queue.getReadyCount() + entry.queue.leaseCount);
+    }
+
+    /** A task that has failed on a worker goes to another one, while there is another that could run it. */
+    private boolean isEligible(Session session, TaskEntry entry) {
+        if (entry.holderCount > 0 && session.holdsLease(entry)) {
+            return false;
+        }
+        List<AttemptFailure> failures = entry.queue.campaign.getFailedAttempts().getFailures(entry.task.id());
+        return !hasFailed(session, failures)
+                || sessions.streamLiveSessions()
+                        .allMatch(other -> hasFailed(other, failures) || other.findTrouble(entry.queue) != null);
+    }
+
+    private static boolean hasFailed(Session session, List<AttemptFailure> failures) {
+        for (AttemptFailure failure : failures) {
+            if (FailedAttempts.isCounted(failure)
+                    && failure.getWorker().getWorkerId().equals(session.getWorkerId())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * A campaign between two rounds has no task for a moment. If a larger one then filled its slots with long
+     * experiments, each of its rounds would wait for those to end; so its recent demand stays reserved, up to its share.
+     */
+    private boolean takesReservedSlot(TaskEntry entry) {
+        CampaignQueue queue = entry.queue;
+        if (queuesById.size() == 1 || queue.estimateCostUs(entry.task) < RESERVATION_COST_LIMIT_US) {
+            return false;
+        }
+        int share = liveSlotCount / queuesById.size();
+        if (queue.slotLeaseCount < Math.max(1, share)) {
+            return false;
+        }
+        int freeSlotCount = liveSlotCount;
+        for (CampaignQueue other : queuesById.values()) {
+            boolean mayNeedSlots = !other.equals(queue) && other.search.getStatus() == Search.Status.RUNNING;
+            int reservedCount = mayNeedSlots ? Math.min(share, other.updatePeakDemand(nowMs)) : 0;
+            freeSlotCount -= Math.max(other.slotLeaseCount, reservedCount);
+        }
+        return freeSlotCount <= 0;
+    }
+
+    private boolean hasWork() {
+        for (CampaignQueue queue : queuesById.values()) {
+            if (queue.hasWork()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean canAccept(Session session) {
+        return session.isWaiting() && (session.hasFreeSlot() || session.hasBatchRoom(2));
+    }
+}

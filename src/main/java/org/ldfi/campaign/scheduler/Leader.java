@@ -1,0 +1,185 @@
+package org.ldfi.campaign.scheduler;
+
+/** A coordinator in the leader role. It takes calls once its first entry has been applied. */
+final class Leader {
+    /** While campaigns run, the cluster time is logged at least this often, so that their duration survives a crash. */
+    private static final long TIME_ENTRY_INTERVAL_MS = 5_000;
+
+    private static final long START_RETRY_DELAY_MS = 100;
+    private static final long MAX_STATUS_WAIT_MS = 60_000;
+
+    final Term term;
+    private final Proposer proposer;
+    private final Scheduler scheduler;
+    private final CompletableFuture<Void> started = new CompletableFuture<>();
+    private final List<StatusWait> statusWaits = new ArrayList<>();
+    private long lastTimeEntryMs;
+
+    private record StatusWait(Campaign campaign, long deadlineMs, CompletableFuture<Void> future) {}
+
+    Leader(Term term) {
+        this.term = term;
+        this.proposer = new Proposer(term);
+        this.scheduler = new Scheduler(term, proposer);
+        term.execute(this::proposeStart);
+    }
+
+    /** Completes under the lock. */
+    CompletableFuture<Void> getStart() {
+        return started;
+    }
+
+    void onEntryApplied(LogEntry entry, List<Message> outcomes) {
+        if (scheduler.onEntryApplied()) {
+            finishStatusWaits();
+        }
+        if (entry.getLeaderNonce() == term.nonce) {
+            proposer.onEntryApplied(entry.getSequence(), outcomes);
+        }
+    }
+
+    void stopLeading() {
+        term.endTerm();
+        scheduler.detachSearches();
+    }
+
+    CompletableFuture<PollReply> acceptPoll(PollRequest request) {
+        if (request.hasPosition() && !term.state.containsPosition(request.getPosition())) {
+            // A deposed leader does not know the positions of its successor, so it must not reset anybody.
+            return readState(() -> PollReply.newBuilder().setReset(true).build());
+        }
+        return scheduler.acceptPoll(request);
+    }
+
+    CompletableFuture<ReportReply> acceptReports(ReportRequest request) {
+        if (!term.state.containsPosition(request.getPosition())) {
+            throw new NotLeaderException();
+        }
+        return scheduler.acceptReports(request);
+    }
+
+    CompletableFuture<LeaveReply> acceptLeave(LeaveRequest request) {
+        return scheduler.acceptLeave(request.getWorker());
+    }
+
+    CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+        proposer.checkBacklog();
+        Submissions.validateDefinition(request.getDefinition());
+        Submission.Builder submission = Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
+        return proposer.propose(Command.newBuilder().setSubmission(submission)).thenApply(SubmitReply.class::cast);
+    }
+
+    CompletableFuture<CampaignStatus> getStatus(StatusRequest request) {
+        long campaignId = request.getCampaignId();
+        if (request.getWaitMs() <= 0) {
+            return readState(() -> buildStatus(campaignId));
+        }
+        return readState(() -> term.state.getCampaign(campaignId))
+                .thenCompose(campaign -> awaitEnd(campaign, Math.min(request.getWaitMs(), MAX_STATUS_WAIT_MS)))
+                .thenCompose(ignored -> readState(() -> buildStatus(campaignId)));
+    }
+
+    CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
+        // A definition never changes, so only its absence needs a linearizable read.
+        for (Campaign campaign : term.state.getRunningCampaigns()) {
+            if (campaign.getId() == request.getCampaignId()) {
+                return CompletableFuture.completedFuture(campaign.getDefinition());
+            }
+        }
+        return readState(() -> term.state.getCampaign(request.getCampaignId()).getDefinition());
+    }
+
+    CompletableFuture<CampaignStatus> cancel(CancelRequest request) {
+        StopProposal.Builder stop = StopProposal.newBuilder()
+                .setCampaignId(request.getCampaignId())
+                .setReason(StopReason.STOP_REASON_CANCELLED);
+        return proposer.propose(Command.newBuilder().setStop(stop))
+                .thenApply(outcome -> buildStatus(request.getCampaignId()));
+    }
+
+    CompletableFuture<ListReply> listCampaigns() {
+        return readState(() -> ListReply.newBuilder()
+                .addAllCampaigns(term.state.getCampaigns().stream()
+                        .map(campaign -> campaign.getStatus(term.getTimeMs()).getSummary())
+                        .toList())
+                .build());
+    }
+
+    CompletableFuture<ExportReply> export(ExportRequest request) {
+        return readState(() ->
+                term.state.getCampaign(request.getCampaignId()).readPage(request.getSection(), request.getOffset()));
+    }
+
+    CompletableFuture<ClusterStatus> getClusterStatus() {
+        return readState(scheduler.sessions::describeCluster);
+    }
+
+    CompletableFuture<ClusterStatus> changeMembership(MembershipRequest request) {
+        return proposer.propose(Command.newBuilder().setMembershipChange(request))
+                .thenApply(outcome -> {
+                    scheduler.suspendWorker(session -> session.getWorkerId().equals(request.getRetireWorkerId()));
+                    return scheduler.sessions.describeCluster();
+                });
+    }
+
+    private void proposeStart() {
+        LeaderStart.Builder start = LeaderStart.newBuilder()
+                .setInitialMinWorkers(Math.max(1, term.options.minWorkers()))
+                .setRetention(term.options.retention());
+        term.executeAfter(proposer.propose(Command.newBuilder().setLeaderStart(start)), failure -> {
+            if (failure == null) {
+                started.complete(null);
+                runTick();
+            } else if (failure instanceof UnavailableException) {
+                term.schedule(START_RETRY_DELAY_MS, this::proposeStart);
+            } else {
+                started.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private void runTick() {
+        term.schedule(Scheduler.TICK_INTERVAL_MS, this::runTick);
+        scheduler.onTick();
+        finishStatusWaits();
+        long nowMs = term.getTimeMs();
+        if (!term.state.getRunningCampaigns().isEmpty()
+                && nowMs - Math.max(lastTimeEntryMs, term.state.getTimeMs()) >= TIME_ENTRY_INTERVAL_MS) {
+            lastTimeEntryMs = nowMs;
+            term.executeAfter(proposer.propose(Command.newBuilder()), failure -> {});
+        }
+    }
+
+    private CampaignStatus buildStatus(long campaignId) {
+        Campaign campaign = term.state.getCampaign(campaignId);
+        CampaignStatus.Builder status = campaign.getStatus(term.getTimeMs());
+        scheduler.fillStatus(status, campaign);
+        return status.build();
+    }
+
+    private CompletableFuture<Void> awaitEnd(Campaign campaign, long waitMs) {
+        CompletableFuture<Void> future = new CompletableFuture<>();
+        statusWaits.add(new StatusWait(campaign, term.getTimeMs() + waitMs, future));
+        finishStatusWaits();
+        return future;
+    }
+
+    private void finishStatusWaits() {
+        long nowMs = term.getTimeMs();
+        statusWaits.removeIf(wait -> (!wait.campaign().isRunning() || nowMs >= wait.deadlineMs())
+                && wait.future().complete(null));
+    }
+
+    /** Runs {@code reader} under the lock, on a state that holds everything committed before this call. */
+    private <T> CompletableFuture<T> readState(Supplier<T> reader) {
+        CompletableFuture<Void> confirmed = new CompletableFuture<>();
+        term.executeAfter(term.log.awaitReadIndex(), failure -> {
+            if (failure == null) {
+                confirmed.complete(null);
+            } else {
+                confirmed.completeExceptionally(failure);
+            }
+        });
+        return confirmed.thenApply(ignored -> reader.get());
+    }
+}

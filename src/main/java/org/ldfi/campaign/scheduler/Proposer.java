@@ -1,0 +1,133 @@
+package org.ldfi.campaign.scheduler;
+
+/**
+ * Turns commands into log entries. An idle log gets a command at once; under load, the commands that arrive while
+ * earlier entries commit share one entry. An entry over the log's size limit is split into chunks.
+ */
+final class Proposer {
+    private static final int MAX_IN_FLIGHT_ENTRY_COUNT = 4;
+    private static final int MAX_BATCH_BYTES = 512 << 10;
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final long MAX_BACKLOG_BYTES = 128 << 20;
+
+    private final Term term;
+    private final Queue<Proposal> queue = new ArrayDeque<>();
+    private final TreeMap<Long, List<Proposal>> inFlightBySequence = new TreeMap<>();
+    private long lastSequence;
+    private long backlogBytes;
+    private boolean flushScheduled;
+
+    private record Proposal(Command command, CompletableFuture<Message> outcome) {}
+
+    Proposer(Term term) {
+        this.term = term;
+    }
+
+    /** Throws {@link UnavailableException} if callers must wait for the log to catch up. */
+    void checkBacklog() {
+        if (backlogBytes > MAX_BACKLOG_BYTES) {
+            throw new UnavailableException("the log is " + backlogBytes + " bytes behind; retry later");
+        }
+    }
+
+    /** Returns the command's outcome, which completes under the lock, when the committed command has been applied. */
+    CompletableFuture<Message> propose(Command.Builder command) {
+        Proposal proposal = createProposal(command);
+        queue.add(proposal);
+        scheduleFlush();
+        return proposal.outcome();
+    }
+
+    /** Appends a command now, ahead of the queue, so that no wait separates it from the checks that led to it. */
+    CompletableFuture<Message> proposeNow(Command.Builder command) {
+        Proposal proposal = createProposal(command);
+        appendEntry(List.of(proposal));
+        return proposal.outcome();
+    }
+
+    void onEntryApplied(long sequence, List<Message> outcomes) {
+        List<Proposal> proposals = removeEntry(sequence);
+        for (int index = 0; index < proposals.size(); index++) {
+            CompletableFuture<Message> future = proposals.get(index).outcome();
+            if (outcomes.get(index) instanceof Rejection rejection) {
+                future.completeExceptionally(new InputException(rejection.getMessage()));
+            } else {
+                future.complete(outcomes.get(index));
+            }
+        }
+    }
+
+    private Proposal createProposal(Command.Builder command) {
+        Proposal proposal = new Proposal(command.build(), new CompletableFuture<>());
+        backlogBytes += proposal.command().getSerializedSize();
+        return proposal;
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled && !queue.isEmpty() && inFlightBySequence.size() < MAX_IN_FLIGHT_ENTRY_COUNT) {
+            flushScheduled = true;
+            term.execute(this::flushQueue);
+        }
+    }
+
+    private void flushQueue() {
+        flushScheduled = false;
+        while (!queue.isEmpty() && inFlightBySequence.size() < MAX_IN_FLIGHT_ENTRY_COUNT) {
+            List<Proposal> batch = new ArrayList<>();
+            for (int byteCount = 0; byteCount < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
+                byteCount += queue.element().command().getSerializedSize();
+                batch.add(queue.remove());
+            }
+            appendEntry(batch);
+        }
+    }
+
+    private void appendEntry(List<Proposal> batch) {
+        long sequence = ++lastSequence;
+        inFlightBySequence.put(sequence, batch);
+        LogEntry header = LogEntry.newBuilder()
+                .setFormatVersion(CampaignStateMachine.FORMAT_VERSION)
+                .setTerm(term.number)
+                .setLeaderNonce(term.nonce)
+                .setSequence(sequence)
+                .setOldestPendingSequence(inFlightBySequence.firstKey())
+                .setTimeMs(term.getTimeMs())
+                .build();
+        LogEntry.Builder entry = header.toBuilder();
+        batch.forEach(proposal -> entry.addCommands(proposal.command()));
+        CompletableFuture<?>[] appends = splitEntry(header, entry.build().toByteString()).stream()
+                .map(term.log::append)
+                .toArray(CompletableFuture<?>[]::new);
+        // After a success the entry has been applied, so it is still pending only if the state machine ignored it.
+        term.executeAfter(CompletableFuture.allOf(appends), failure -> removeEntry(sequence)
+                .forEach(proposal ->
+                        proposal.outcome().completeExceptionally(failure != null ? failure : new NotLeaderException())));
+    }
+
+    private static List<ByteString> splitEntry(LogEntry header, ByteString entry) {
+        if (entry.size() <= CHUNK_BYTES) {
+            return List.of(entry);
+        }
+        int count = (entry.size() + CHUNK_BYTES - 1) / CHUNK_BYTES;
+        return IntStream.range(0, count)
+                .mapToObj(index -> header.toBuilder()
+                        .setChunk(EntryChunk.newBuilder()
+                                .setIndex(index)
+                                .setCount(count)
+                                .setData(entry.substring(
+                                        index * CHUNK_BYTES, Math.min(entry.size(), (index + 1) * CHUNK_BYTES))))
+                        .build()
+                        .toByteString())
+                .toList();
+    }
+
+    private List<Proposal> removeEntry(long sequence) {
+        List<Proposal> proposals = inFlightBySequence.remove(sequence);
+        if (proposals == null) {
+            return List.of();
+        }
+        proposals.forEach(proposal -> backlogBytes -= proposal.command().getSerializedSize());
+        scheduleFlush();
+        return proposals;
+    }
+}

@@ -1,0 +1,283 @@
+package org.ldfi.campaign.scheduler;
+
+/** Serves the workers during one term: polls, leases and reports. */
+final class Scheduler {
+    static final long TICK_INTERVAL_MS = 50;
+
+    /** A gap between two ticks that is longer than this means that the leader itself was paused. */
+    private static final long PAUSE_THRESHOLD_MS = 1_000;
+    /** Replies that carry only deltas are limited to about this many for each second, over all workers. */
+    private static final int PREFETCH_REPLIES_PER_SECOND = 1_000;
+
+    private static final int STALL_FAILURE_COUNT = 3;
+
+    final SessionTable sessions;
+    final VerdictGate gate;
+
+    private final Term term;
+    private final Proposer proposer;
+    private final Dispatcher dispatcher;
+    private final PollReplies replies;
+    /** Until this time, tasks of earlier terms wait for the workers that may still hold them. */
+    private long adoptionDeadlineMs;
+
+    private boolean adopting = true;
+    private boolean dispatchScheduled;
+    private long lastTickMs;
+
+    Scheduler(Term term, Proposer proposer) {
+        this.term = term;
+        this.proposer = proposer;
+        this.sessions = new SessionTable(term, proposer);
+        this.dispatcher = new Dispatcher(term, sessions);
+        this.replies = new PollReplies(dispatcher);
+        this.gate = new VerdictGate(term, proposer, sessions, () -> answerPolls(session -> true));
+        this.lastTickMs = term.getTimeMs();
+        this.adoptionDeadlineMs = lastTickMs + term.options.silenceTimeoutMs();
+    }
+
+    CompletableFuture<PollReply> acceptPoll(PollRequest request) {
+        WorkerIdentity worker = request.getWorker();
+        if (worker.getWorkerId().isEmpty() || request.getSlotCount() < 1) {
+            throw new InputException("a worker needs an id and a slot_count of at least 1");
+        }
+        Membership membership = term.state.getMembership();
+        if (membership.getState(worker.getWorkerId()) == WorkerState.WORKER_STATE_RETIRED) {
+            return CompletableFuture.completedFuture(
+                    PollReply.newBuilder().setRetired(true).build());
+        }
+        Session known = sessions.findSession(worker);
+        if (membership.hasLeft(worker) || (known != null && request.getSequence() <= known.poll.getSequence())) {
+            throw new UnavailableException("poll " + request.getSequence() + " is out of date");
+        }
+        Session session = sessions.openSession(worker);
+        if (session.reply != null) {
+            session.reply.completeExceptionally(new UnavailableException("a later poll has replaced this one"));
+        }
+        CompletableFuture<PollReply> reply = new CompletableFuture<>();
+        session.reply = reply;
+        session.poll = request;
+        session.lastActivityMs = term.getTimeMs();
+        boolean isNew = !session.live;
+        reconcileLeases(session);
+        if (isNew) {
+            finishAdoption();
+        }
+        // The first reply tells the worker at once that it has found the leader.
+        if (gate.acceptPoll(request) || request.getPosition().getLeaderNonce() != term.nonce) {
+            answerPoll(session);
+        }
+        dispatcher.offerSession(session);
+        scheduleDispatch();
+        return reply;
+    }
+
+    /** Frees the worker's slots at once, and answers when the reports are committed. */
+    CompletableFuture<ReportReply> acceptReports(ReportRequest request) {
+        proposer.checkBacklog();
+        Session session = sessions.findSession(request.getWorker());
+        List<TaskEntry> entries = new ArrayList<>();
+        for (TaskReport report : request.getReportsList()) {
+            CampaignQueue queue = dispatcher.findQueue(report.getCampaignId());
+            TaskEntry entry = queue == null ? null : queue.findEntry(report.getTaskId());
+            if (entry != null) {
+                entry.pendingReportCount++;
+                entry.queue.updateEntry(entry);
+                entries.add(entry);
+            }
+            if (session != null) {
+                settleLease(session, report);
+            }
+        }
+        if (session != null) {
+            dispatcher.offerSession(session);
+            scheduleDispatch();
+        }
+        Command.Builder command =
+                Command.newBuilder().setReports(request.toBuilder().clearPosition());
+        return proposer.propose(command).thenApply(ReportReply.class::cast).whenComplete((reply, failure) -> {
+            if (reply != null && session != null) {
+                trackTargetTrouble(session, request, reply);
+            }
+            for (TaskEntry entry : entries) {
+                entry.pendingReportCount--;
+                if (!entry.closed) {
+                    entry.queue.updateEntry(entry);
+                }
+            }
+        });
+    }
+
+    CompletableFuture<LeaveReply> acceptLeave(WorkerIdentity worker) {
+        Command.Builder command = Command.newBuilder()
+                .setWorkerChange(WorkerRecord.newBuilder().setWorker(worker).setState(WorkerState.WORKER_STATE_LEFT));
+        return proposer.propose(command).thenApply(outcome -> {
+            suspendWorker(session -> session.identity.equals(worker));
+            return LeaveReply.getDefaultInstance();
+        });
+    }
+
+    void suspendWorker(Predicate<Session> predicate) {
+        sessions.getSessions().stream().filter(predicate).forEach(sessions::suspendSession);
+        scheduleDispatch();
+    }
+
+    /** Returns whether a campaign has started or ended. */
+    boolean onEntryApplied() {
+        boolean hasChanged = dispatcher.syncCampaigns();
+        if (hasChanged) {
+            term.execute(() -> {
+                dispatchTasks();
+                answerPolls(replies::hasCampaignChange);
+            });
+        } else {
+            scheduleDispatch();
+        }
+        return hasChanged;
+    }
+
+    void onTick() {
+        long nowMs = term.getTimeMs();
+        if (nowMs - lastTickMs > PAUSE_THRESHOLD_MS) {
+            sessions.onLeaderPause();
+            adoptionDeadlineMs = nowMs + term.options.silenceTimeoutMs();
+        }
+        lastTickMs = nowMs;
+        sessions.expireSessions();
+        finishAdoption();
+        dispatcher.onTick();
+        dispatchTasks();
+        long prefetchIntervalMs = sessions.getSessions().size() * 1000L / PREFETCH_REPLIES_PER_SECOND;
+        answerPolls(session -> {
+            long waitMs = nowMs - session.lastActivityMs;
+            return waitMs >= term.options.heartbeatIntervalMs()
+                    || replies.hasCampaignChange(session)
+                    || (waitMs >= prefetchIntervalMs && replies.hasNewDeltas(session));
+        });
+    }
+
+    /** Adds the soft state to the status of a running campaign. */
+    void fillStatus(CampaignStatus.Builder status, Campaign campaign) {
+        status.setLiveWorkerCount(sessions.countLiveMembers()).setLiveSlotCount(sessions.countLiveSlots());
+        CampaignQueue queue = dispatcher.findQueue(campaign.getId());
+        if (queue == null) {
+            return;
+        }
+        status.setLeasedTaskCount(queue.leaseCount).addAllVerdictBlockers(gate.findBlockers(campaign));
+        String stallMessage = null;
+        for (Session session : sessions.streamLiveSessions().toList()) {
+            Session.TargetTrouble trouble = session.findTrouble(queue);
+            if (trouble == null || trouble.failureCount() < STALL_FAILURE_COUNT) {
+                return;
+            }
+            stallMessage = trouble.message();
+        }
+        if (stallMessage != null) {
+            status.setStall(Blocker.newBuilder()
+                    .setReason(stallMessage)
+                    .setRemedy("no worker can run the target; correct that, or cancel the campaign"));
+        }
+    }
+
+    void detachSearches() {
+        dispatcher.getQueues().forEach(queue -> queue.search.setTaskListener(null));
+    }
+
+    /** Releases the leases that the worker does not list. A worker that was not live may list leases to adopt. */
+    private void reconcileLeases(Session session) {
+        Long2ObjectMap<LongSet> heldIds = new Long2ObjectOpenHashMap<>();
+        for (HeldCampaign held : session.poll.getCampaignsList()) {
+            heldIds.put(held.getCampaignId(), new LongOpenHashSet(held.getTaskIdsList()));
+            CampaignQueue queue = dispatcher.findQueue(held.getCampaignId());
+            // On a live session, a task without a lease is one whose report has overtaken this poll.
+            if (queue != null && !session.live) {
+                for (long taskId : held.getTaskIdsList()) {
+                    TaskEntry entry = queue.findEntry(taskId);
+                    if (entry != null && entry.pendingReportCount == 0 && !session.holdsLease(entry)) {
+                        session.addLease(entry, session.lastActivityMs);
+                    }
+                }
+            }
+        }
+        session.live = true;
+        session.releaseLeases(entry -> !heldIds.getOrDefault(entry.queue.campaign.getId(), LongSet.of())
+                .contains(entry.task.id()));
+    }
+
+    private void finishAdoption() {
+        if (adopting
+                && (term.getTimeMs() >= adoptionDeadlineMs
+                        || sessions.streamMembers().allMatch(sessions::isLiveWorker))) {
+            adopting = false;
+            dispatcher.getQueues().forEach(CampaignQueue::releaseInheritedTasks);
+        }
+    }
+
+    private static void settleLease(Session session, TaskReport report) {
+        Session.HeldLease lease = session.removeLease(report.getCampaignId(), report.getTaskId());
+        if (lease != null) {
+            CampaignQueue queue = lease.entry().queue;
+            queue.virtualTimeUs += report.getElapsedUs() - lease.costUs();
+            if (report.hasResult()) {
+                queue.recordCost(lease.entry().task, report.getElapsedUs());
+            }
+        }
+    }
+
+    private void trackTargetTrouble(Session session, ReportRequest request, ReportReply reply) {
+        for (int index = 0; index < request.getReportsCount(); index++) {
+            TaskReport report = request.getReports(index);
+            CampaignQueue queue = dispatcher.findQueue(report.getCampaignId());
+            if (queue == null) {
+                continue;
+            }
+            if (reply.getDispositions(index) == Disposition.DISPOSITION_WRONG_VERSION) {
+                String actual = report.getResult().getRan().getJudgement().getTargetVersion();
+                String message = "the target reports version '" + actual + "', but the campaign is pinned to version '"
+                        + queue.campaign.getTargetVersion() + "'";
+                session.recordTrouble(queue, message, term.getTimeMs());
+            } else if (report.getFailure().getKind() == FailureKind.FAILURE_KIND_INFRASTRUCTURE) {
+                session.recordTrouble(queue, report.getFailure().getMessage(), term.getTimeMs());
+            } else if (report.getResult().hasRan()
+                    || report.getFailure().getKind() == FailureKind.FAILURE_KIND_TARGET) {
+                session.clearTrouble(queue);
+            }
+        }
+    }
+
+    private void scheduleDispatch() {
+        if (!dispatchScheduled) {
+            dispatchScheduled = true;
+            term.execute(this::dispatchTasks);
+        }
+    }
+
+    private void dispatchTasks() {
+        dispatchScheduled = false;
+        dispatcher.assignTasks().forEach(this::answerPoll);
+        gate.reviewCampaigns();
+    }
+
+    private void answerPolls(Predicate<Session> predicate) {
+        for (Session session : sessions.getSessions()) {
+            if (session.isWaiting() && predicate.test(session)) {
+                answerPoll(session);
+            }
+        }
+    }
+
+    private void answerPoll(Session session) {
+        CompletableFuture<PollReply> reply = session.reply;
+        if (reply == null) {
+            return;
+        }
+        session.reply = null;
+        session.lastActivityMs = term.getTimeMs();
+        reply.complete(PollReply.newBuilder()
+                .addAllCampaigns(replies.buildUpdates(session))
+                .setBarrierSequence(gate.getSequence())
+                .setPosition(
+                        LogPosition.newBuilder().setLeaderNonce(term.nonce).setIndex(term.state.getAppliedIndex()))
+                .build());
+    }
+}

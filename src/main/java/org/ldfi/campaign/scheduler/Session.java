@@ -1,0 +1,142 @@
+package org.ldfi.campaign.scheduler;
+
+/** What the leader knows about one start of one worker: its outstanding poll and its leases. */
+final class Session {
+    /** A worker gets batches of up to this much work for each slot, and more when half of it is left. */
+    private static final long BATCH_WINDOW_US = 200_000;
+
+    private static final long MIN_BACKOFF_MS = 100;
+    private static final long MAX_BACKOFF_MS = 5_000;
+
+    final WorkerIdentity identity;
+    /** The leases that the next reply grants. */
+    final List<TaskEntry> grantedEntries = new ArrayList<>();
+
+    PollRequest poll = PollRequest.getDefaultInstance();
+    @Nullable
+    CompletableFuture<PollReply> reply;
+    /** When the last poll arrived or was answered. */
+    long lastActivityMs;
+    /** False before the first poll and after a silence; the next poll's leases are then adopted. */
+    boolean live;
+
+    private final Map<LeaseKey, HeldLease> leases = new LinkedHashMap<>();
+    private final Map<CampaignQueue, TargetTrouble> troubles = new HashMap<>();
+    private int slotLeaseCount;
+    private long batchCostUs;
+
+    private record LeaseKey(long campaignId, long taskId) {}
+
+    record HeldLease(TaskEntry entry, long costUs, boolean isBatched) {}
+
+    /** Consecutive failures to start or reach a campaign's target. */
+    record TargetTrouble(int failureCount, long retryAtMs, String message) {}
+
+    Session(WorkerIdentity identity) {
+        this.identity = identity;
+    }
+
+    String getWorkerId() {
+        return identity.getWorkerId();
+    }
+
+    int getSlotCount() {
+        return poll.getSlotCount();
+    }
+
+    int getLeaseCount() {
+        return leases.size();
+    }
+
+    Collection<HeldLease> getLeases() {
+        return leases.values();
+    }
+
+    boolean isWaiting() {
+        return reply != null && !reply.isDone();
+    }
+
+    boolean hasFreeSlot() {
+        return leases.size() < getSlotCount();
+    }
+
+    /** Returns whether a task could be queued behind at most 1/{@code divisor} of a batch window. */
+    boolean hasBatchRoom(int divisor) {
+        return batchCostUs * divisor < BATCH_WINDOW_US * (getSlotCount() - slotLeaseCount);
+    }
+
+    boolean holdsLease(TaskEntry entry) {
+        return leases.containsKey(toKey(entry));
+    }
+
+    void addLease(TaskEntry entry, long nowMs) {
+        CampaignQueue queue = entry.queue;
+        HeldLease lease = new HeldLease(entry, queue.estimateCostUs(entry.task), queue.isBatchable(entry.task));
+        leases.put(toKey(entry), lease);
+        entry.lastLeaseMs = nowMs;
+        queue.virtualTimeUs += lease.costUs();
+        countLease(lease, 1);
+    }
+
+    @Nullable
+    HeldLease removeLease(long campaignId, long taskId) {
+        HeldLease lease = leases.remove(new LeaseKey(campaignId, taskId));
+        if (lease != null) {
+            countLease(lease, -1);
+        }
+        return lease;
+    }
+
+    /** Takes back the leases that match {@code predicate}, and refunds their campaigns. */
+    void releaseLeases(Predicate<TaskEntry> predicate) {
+        leases.values().removeIf(lease -> {
+            boolean matches = predicate.test(lease.entry());
+            if (matches) {
+                lease.entry().queue.virtualTimeUs -= lease.costUs();
+                countLease(lease, -1);
+            }
+            return matches;
+        });
+    }
+
+    @Nullable
+    TargetTrouble findTrouble(CampaignQueue queue) {
+        return troubles.get(queue);
+    }
+
+    boolean isBackingOff(CampaignQueue queue, long nowMs) {
+        TargetTrouble trouble = troubles.get(queue);
+        return trouble != null && nowMs < trouble.retryAtMs();
+    }
+
+    /** Counts one failure for each backoff period, however many tasks failed in it. */
+    void recordTrouble(CampaignQueue queue, String message, long nowMs) {
+        if (!isBackingOff(queue, nowMs)) {
+            TargetTrouble previous = troubles.get(queue);
+            int count = previous == null ? 0 : previous.failureCount();
+            long backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(count, 10));
+            troubles.put(queue, new TargetTrouble(count + 1, nowMs + backoffMs, message));
+        }
+    }
+
+    void clearTrouble(CampaignQueue queue) {
+        troubles.remove(queue);
+    }
+
+    private void countLease(HeldLease lease, int delta) {
+        TaskEntry entry = lease.entry();
+        entry.holderCount += delta;
+        entry.queue.leaseCount += delta;
+        if (lease.isBatched()) {
+            batchCostUs += delta * lease.costUs();
+        } else {
+            slotLeaseCount += delta;
+            entry.queue.slotLeaseCount += delta;
+        }
+        entry.queue.updateEntry(entry);
+    }
+
+    private static LeaseKey toKey(TaskEntry entry) {
+        return new LeaseKey(entry.queue.campaign.getId(), entry.task.id());
+    }
+}

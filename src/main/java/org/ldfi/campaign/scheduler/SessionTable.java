@@ -1,0 +1,176 @@
+package org.ldfi.campaign.scheduler;
+
+/** Tracks which workers are live, and keeps the logged membership in step with that. */
+final class SessionTable {
+    private static final int MAX_LISTED_WORKER_COUNT = 5;
+
+    private final Term term;
+    private final Proposer proposer;
+    private final Map<WorkerIdentity, Session> sessions = new LinkedHashMap<>();
+    /** The session of each worker that polled last. */
+    private final Map<String, Session> sessionsById = new HashMap<>();
+
+    private final Set<String> changingWorkerIds = new HashSet<>();
+    /** No worker is evicted for silence before this time, when the leader itself was not listening. */
+    private long listeningSinceMs;
+
+    SessionTable(Term term, Proposer proposer) {
+        this.term = term;
+        this.proposer = proposer;
+        this.listeningSinceMs = term.getTimeMs();
+    }
+
+    Collection<Session> getSessions() {
+        return sessions.values();
+    }
+
+    @Nullable
+    Session findSession(WorkerIdentity identity) {
+        return sessions.get(identity);
+    }
+
+    /** Returns the session of a worker that polls, and proposes that the worker joins if it is not a member. */
+    Session openSession(WorkerIdentity identity) {
+        Session session = sessions.computeIfAbsent(identity, Session::new);
+        Session previous = sessionsById.put(identity.getWorkerId(), session);
+        if (previous != null && !session.live && !previous.identity.equals(identity)) {
+            // The worker has restarted. If the earlier process is in fact running, its next poll restores its leases.
+            suspendSession(previous);
+        }
+        if (term.state.getMembership().getState(identity.getWorkerId()) != WorkerState.WORKER_STATE_LIVE) {
+            proposeChange(identity, WorkerState.WORKER_STATE_LIVE);
+        }
+        return session;
+    }
+
+    /** Takes back all the leases of a worker that is silent or gone. */
+    void suspendSession(Session session) {
+        session.live = false;
+        session.releaseLeases(entry -> true);
+        if (session.reply != null) {
+            session.reply.completeExceptionally(new UnavailableException("the worker's session has ended"));
+            session.reply = null;
+        }
+    }
+
+    void onLeaderPause() {
+        listeningSinceMs = term.getTimeMs();
+    }
+
+    /** Suspends the sessions that have gone silent, and proposes the eviction of members that have stayed so. */
+    void expireSessions() {
+        long nowMs = term.getTimeMs();
+        for (Session session : sessions.values()) {
+            if (session.live && !session.isWaiting() && getSilenceMs(session, nowMs) > term.options.silenceTimeoutMs()) {
+                suspendSession(session);
+            }
+        }
+        long evictionTimeoutMs = term.options.evictionTimeoutMs();
+        Predicate<Session> isExpired = session -> !session.live && getSilenceMs(session, nowMs) > evictionTimeoutMs;
+        sessions.values().removeIf(isExpired);
+        sessionsById.values().removeIf(isExpired);
+        if (nowMs - listeningSinceMs > evictionTimeoutMs) {
+            streamMembers()
+                    .filter(member -> !sessionsById.containsKey(member.getWorkerId()))
+                    .toList()
+                    .forEach(member -> proposeChange(member, WorkerState.WORKER_STATE_EVICTED));
+        }
+    }
+
+    Stream<Session> streamLiveSessions() {
+        return sessions.values().stream().filter(session -> session.live);
+    }
+
+    int countLiveSlots() {
+        return streamLiveSessions().mapToInt(Session::getSlotCount).sum();
+    }
+
+    Stream<WorkerIdentity> streamMembers() {
+        return term.state.getMembership().getRecords().stream()
+                .filter(record -> record.getState() == WorkerState.WORKER_STATE_LIVE)
+                .map(WorkerRecord::getWorker);
+    }
+
+    List<String> findSilentMembers() {
+        return streamMembers()
+                .map(WorkerIdentity::getWorkerId)
+                .filter(id -> !isLive(id))
+                .toList();
+    }
+
+    /** Returns why the cluster is degraded; empty if it is healthy. */
+    List<Blocker> findBlockers() {
+        List<Blocker> blockers = new ArrayList<>(term.log.getBlockers());
+        List<String> silentIds = findSilentMembers();
+        if (!silentIds.isEmpty()) {
+            String names = String.join(", ", silentIds.subList(0, Math.min(silentIds.size(), MAX_LISTED_WORKER_COUNT)));
+            blockers.add(Blocker.newBuilder()
+                    .setReason("silent workers have not been evicted yet (" + silentIds.size() + "): " + names
+                            + (silentIds.size() > MAX_LISTED_WORKER_COUNT ? ", ..." : ""))
+                    .setRemedy("wait until they answer or are evicted, after "
+                            + term.options.evictionTimeoutMs() / 1000 + " s of silence")
+                    .build());
+        }
+        Membership membership = term.state.getMembership();
+        int liveCount = membership.getMemberCount() - silentIds.size();
+        if (liveCount < membership.getMinWorkers()) {
+            blockers.add(Blocker.newBuilder()
+                    .setReason("the number of live workers is " + liveCount + ", and min_workers is "
+                            + membership.getMinWorkers())
+                    .setRemedy("restart or add workers, retire the missing ones, or lower min_workers")
+                    .build());
+        }
+        return blockers;
+    }
+
+    ClusterStatus describeCluster() {
+        Membership membership = term.state.getMembership();
+        ClusterStatus.Builder status = ClusterStatus.newBuilder()
+                .addAllBlockers(findBlockers())
+                .setTerm(term.number)
+                .setMinWorkers(membership.getMinWorkers())
+                .setLiveWorkerCount(countLiveMembers())
+                .setLiveSlotCount(countLiveSlots())
+                .setRunningCampaignCount(term.state.getRunningCampaigns().size());
+        for (WorkerRecord record : membership.getRecords()) {
+            String id = record.getWorker().getWorkerId();
+            boolean isSilent = record.getState() == WorkerState.WORKER_STATE_LIVE && !isLive(id);
+            WorkerStatus.Builder worker = WorkerStatus.newBuilder()
+                    .setWorkerId(id)
+                    .setState(isSilent ? WorkerState.WORKER_STATE_SILENT : record.getState());
+            Session session = sessionsById.get(id);
+            if (session != null) {
+                worker.setSlotCount(session.getSlotCount())
+                        .setLeasedTaskCount(session.getLeaseCount())
+                        .putAllLabels(session.poll.getLabelsMap());
+            }
+            status.addWorkers(worker);
+        }
+        return status.build();
+    }
+
+    int countLiveMembers() {
+        return term.state.getMembership().getMemberCount() - findSilentMembers().size();
+    }
+
+    boolean isLiveWorker(WorkerIdentity worker) {
+        return isLive(worker.getWorkerId());
+    }
+
+    private boolean isLive(String workerId) {
+        Session session = sessionsById.get(workerId);
+        return session != null && session.live;
+    }
+
+    private long getSilenceMs(Session session, long nowMs) {
+        return nowMs - Math.max(session.lastActivityMs, listeningSinceMs);
+    }
+
+    private void proposeChange(WorkerIdentity worker, WorkerState state) {
+        if (changingWorkerIds.add(worker.getWorkerId())) {
+            Command.Builder command = Command.newBuilder()
+                    .setWorkerChange(WorkerRecord.newBuilder().setWorker(worker).setState(state));
+            term.executeAfter(proposer.propose(command), failure -> changingWorkerIds.remove(worker.getWorkerId()));
+        }
+    }
+}

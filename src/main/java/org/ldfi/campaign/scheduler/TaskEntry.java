@@ -1,0 +1,19 @@
+package org.ldfi.campaign.scheduler;
+
+/** The scheduling state of a task that is open, or that was closed while a worker still holds it. */
+final class TaskEntry {
+    final CampaignQueue queue;
+    final Task task;
+    /** The workers that hold a lease. */
+    int holderCount;
+    /** The reports that are being committed. */
+    int pendingReportCount;
+
+    long lastLeaseMs;
+    boolean closed;
+
+    TaskEntry(CampaignQueue queue, Task task) {
+        this.queue = queue;
+        this.task = task;
+    }
+}

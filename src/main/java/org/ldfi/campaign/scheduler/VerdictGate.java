@@ -1,0 +1,167 @@
+package org.ldfi.campaign.scheduler;
+
+/**
+ * Proposes verdicts, and the end of campaigns whose budget is spent.
+ *
+ * <p>A verdict needs a barrier that starts after the search has reached its conclusion: every coordinator confirms that
+ * it has the log up to that point on disk, and every member worker answers. The verdict is appended only if all that
+ * took less than the barrier timeout and the cluster is still healthy.
+ */
+final class VerdictGate {
+    private static final long RETRY_DELAY_MS = 100;
+
+    private final Term term;
+    private final Proposer proposer;
+    private final SessionTable sessions;
+    private final Runnable answerAllPolls;
+    /** Campaigns with a verdict or a stop that is being committed. */
+    private final Set<Long> proposingCampaignIds = new HashSet<>();
+
+    private @Nullable Barrier barrier;
+    private long lastSequence;
+    private long retryAtMs;
+    private boolean hasLastBarrierFailed;
+
+    private static final class Barrier {
+        final List<VerdictProposal> proposals;
+        final Set<String> unansweredWorkerIds;
+        final long expiresAtMs;
+        boolean coordinatorsConfirmed;
+
+        Barrier(List<VerdictProposal> proposals, Set<String> unansweredWorkerIds, long expiresAtMs) {
+            this.proposals = proposals;
+            this.unansweredWorkerIds = unansweredWorkerIds;
+            this.expiresAtMs = expiresAtMs;
+        }
+    }
+
+    VerdictGate(Term term, Proposer proposer, SessionTable sessions, Runnable answerAllPolls) {
+        this.term = term;
+        this.proposer = proposer;
+        this.sessions = sessions;
+        this.answerAllPolls = answerAllPolls;
+    }
+
+    /** Returns the number that workers must echo. */
+    long getSequence() {
+        return lastSequence;
+    }
+
+    /** Records a worker's answer, and returns whether the worker has yet to be sent the current barrier. */
+    boolean acceptPoll(PollRequest poll) {
+        if (barrier == null) {
+            return false;
+        }
+        if (poll.getPosition().getLeaderNonce() != term.nonce || poll.getBarrierSequence() != lastSequence) {
+            return true;
+        }
+        barrier.unansweredWorkerIds.remove(poll.getWorker().getWorkerId());
+        finishBarrier(barrier);
+        return false;
+    }
+
+    /** Returns why a verdict would be withheld now. */
+    List<Blocker> findBlockers(Campaign campaign) {
+        List<Blocker> blockers = sessions.findBlockers();
+        if (blockers.isEmpty() && hasLastBarrierFailed && campaign.getUnpublishedSize() >= 0) {
+            return List.of(Blocker.newBuilder()
+                    .setReason("not every coordinator and worker answered the barrier within "
+                            + term.options.barrierTimeoutMs() + " ms")
+                    .setRemedy("wait; the barrier is repeated until all of them answer in time")
+                    .build());
+        }
+        return blockers;
+    }
+
+    /** Starts a barrier or proposes a stop, if a campaign needs one. */
+    void reviewCampaigns() {
+        long nowMs = term.getTimeMs();
+        if (barrier != null && nowMs >= barrier.expiresAtMs) {
+            failBarrier();
+        }
+        List<Campaign> concluded = new ArrayList<>();
+        for (Campaign campaign : term.state.getRunningCampaigns()) {
+            if (proposingCampaignIds.contains(campaign.getId())) {
+                continue;
+            }
+            boolean hasConclusion = campaign.getUnpublishedSize() >= 0;
+            StopReason spentBudget = campaign.findSpentBudget(nowMs);
+            // A healthy cluster first publishes what the budget has paid for.
+            if (spentBudget != StopReason.STOP_REASON_NONE
+                    && (!hasConclusion || !findBlockers(campaign).isEmpty())) {
+                StopProposal.Builder stop =
+                        StopProposal.newBuilder().setCampaignId(campaign.getId()).setReason(spentBudget);
+                proposeConclusion(campaign.getId(), Command.newBuilder().setStop(stop));
+            } else if (hasConclusion) {
+                concluded.add(campaign);
+            }
+        }
+        if (!concluded.isEmpty() && barrier == null && nowMs >= retryAtMs) {
+            if (sessions.findBlockers().isEmpty()) {
+                startBarrier(concluded, nowMs);
+            } else {
+                retryAtMs = nowMs + RETRY_DELAY_MS;
+            }
+        }
+    }
+
+    private void startBarrier(List<Campaign> campaigns, long nowMs) {
+        long index = term.state.getAppliedIndex();
+        Barrier started = new Barrier(
+                campaigns.stream()
+                        .map(campaign -> VerdictProposal.newBuilder()
+                                .setCampaignId(campaign.getId())
+                                .setCompleteUpTo(campaign.getUnpublishedSize())
+                                .setBarrierIndex(index)
+                                .setMembershipVersion(term.state.getMembership().getVersion())
+                                .build())
+                        .toList(),
+                sessions.streamMembers().map(WorkerIdentity::getWorkerId).collect(Collectors.toCollection(HashSet::new)),
+                nowMs + term.options.barrierTimeoutMs());
+        barrier = started;
+        lastSequence++;
+        term.executeAfter(term.log.awaitBarrier(term.number, index), failure -> {
+            if (!started.equals(barrier)) {
+                return;
+            }
+            if (failure == null) {
+                started.coordinatorsConfirmed = true;
+                finishBarrier(started);
+            } else {
+                failBarrier();
+            }
+        });
+        answerAllPolls.run();
+    }
+
+    private void finishBarrier(Barrier current) {
+        if (!current.coordinatorsConfirmed || !current.unansweredWorkerIds.isEmpty()) {
+            return;
+        }
+        if (!sessions.findBlockers().isEmpty() || term.getTimeMs() >= current.expiresAtMs) {
+            failBarrier();
+            return;
+        }
+        barrier = null;
+        hasLastBarrierFailed = false;
+        for (VerdictProposal proposal : current.proposals) {
+            proposeConclusion(proposal.getCampaignId(), Command.newBuilder().setVerdict(proposal));
+        }
+    }
+
+    private void failBarrier() {
+        barrier = null;
+        hasLastBarrierFailed = true;
+        retryAtMs = term.getTimeMs() + RETRY_DELAY_MS;
+    }
+
+    private void proposeConclusion(long campaignId, Command.Builder command) {
+        proposingCampaignIds.add(campaignId);
+        term.executeAfter(proposer.proposeNow(command), failure -> {
+            proposingCampaignIds.remove(campaignId);
+            if (failure == null) {
+                reviewCampaigns();
+            }
+        });
+    }
+}

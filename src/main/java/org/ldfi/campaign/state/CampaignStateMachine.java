@@ -1,0 +1,257 @@
+package org.ldfi.campaign.state;
+
+/** Applies log entries. Every command is idempotent, and is checked against logged facts alone. */
+public final class CampaignStateMachine {
+    public static final int FORMAT_VERSION = 1;
+
+    private static final int MAX_RUNNING_CAMPAIGN_COUNT = 100;
+    /** A worker that has heard nothing for this many leaderships discards its state. */
+    private static final int MAX_LEADER_COUNT = 1000;
+
+    private final BlobPool pool;
+    private final EntryAssembler assembler = new EntryAssembler();
+    private final Map<Long, Campaign> campaignsById = new TreeMap<>();
+    private final Map<Long, Campaign> runningCampaignsById = new TreeMap<>();
+    private final List<LogPosition> leaders = new ArrayList<>();
+    private Membership membership = new Membership(MembershipRecord.getDefaultInstance());
+    private Retention retention = Retention.getDefaultInstance();
+    private long appliedIndex;
+    private long timeMs;
+    private long lastCampaignId;
+
+    public CampaignStateMachine(ArchiveStore store) {
+        pool = new BlobPool(store);
+    }
+
+    /**
+     * Applies an entry that was appended in {@code term}.
+     *
+     * @return one outcome for each command, or null for an entry of another term or a chunk that completes no entry
+     */
+    public @Nullable List<Message> applyEntry(long index, long term, LogEntry entry) {
+        checkFormatVersion(entry.getFormatVersion());
+        appliedIndex = index;
+        LogEntry whole = entry.getTerm() == term ? assembler.acceptEntry(entry) : null;
+        if (whole == null) {
+            return null;
+        }
+        timeMs = Math.max(timeMs, whole.getTimeMs());
+        Step step = new Step(index, timeMs);
+        List<Message> outcomes = new ArrayList<>(whole.getCommandsCount());
+        for (Command command : whole.getCommandsList()) {
+            try {
+                outcomes.add(applyCommand(command, whole.getLeaderNonce(), step));
+            } catch (InputException exception) {
+                outcomes.add(Rejection.newBuilder()
+                        .setMessage(Objects.toString(exception.getMessage()))
+                        .build());
+            }
+            if (runningCampaignsById.values().removeIf(campaign -> !campaign.isRunning())) {
+                enforceRetention();
+            }
+        }
+        return outcomes;
+    }
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Returns the cluster time of the last entry. */
+    public long getTimeMs() {
+        return timeMs;
+    }
+
+    public Membership getMembership() {
+        return membership;
+    }
+
+    /** Returns the retained campaigns, in order of submission. */
+    public Collection<Campaign> getCampaigns() {
+        return Collections.unmodifiableCollection(campaignsById.values());
+    }
+
+    public Collection<Campaign> getRunningCampaigns() {
+        return Collections.unmodifiableCollection(runningCampaignsById.values());
+    }
+
+    /** Returns a retained campaign, or throws {@link InputException}. */
+    public Campaign getCampaign(long campaignId) {
+        Campaign campaign = campaignsById.get(campaignId);
+        if (campaign == null) {
+            throw new InputException(
+                    campaignId >= 1 && campaignId <= lastCampaignId
+                            ? "campaign " + campaignId + " is no longer retained"
+                            : "unknown campaign " + campaignId);
+        }
+        return campaign;
+    }
+
+    /** Returns whether the state that a leader had at {@code position} is a predecessor of this state. */
+    public boolean containsPosition(LogPosition position) {
+        long endIndex = appliedIndex + 1;
+        for (int index = leaders.size() - 1; index >= 0; index--) {
+            if (leaders.get(index).getLeaderNonce() == position.getLeaderNonce()) {
+                return position.getIndex() < endIndex;
+            }
+            endIndex = leaders.get(index).getIndex();
+        }
+        return false;
+    }
+
+    public LogStateMachine.Snapshot takeSnapshot() {
+        StateHeader header = StateHeader.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setAppliedIndex(appliedIndex)
+                .setTimeMs(timeMs)
+                .setLastCampaignId(lastCampaignId)
+                .setCampaignCount(campaignsById.size())
+                .setRetention(retention)
+                .setMembership(membership.toRecord())
+                .addAllLeaders(leaders)
+                .addAllPendingChunks(assembler.getPendingChunks())
+                .build();
+        return new StateSnapshot(pool, header, campaignsById.values());
+    }
+
+    /** Replaces the state. After a failure, only another call of this method is allowed. */
+    public void restoreSnapshot(InputStream input) throws IOException {
+        StateHeader header = Messages.readDelimited(StateHeader.parser(), input);
+        checkFormatVersion(header.getFormatVersion());
+        List.copyOf(campaignsById.values()).forEach(this::deleteCampaign);
+        appliedIndex = header.getAppliedIndex();
+        timeMs = header.getTimeMs();
+        lastCampaignId = header.getLastCampaignId();
+        retention = header.getRetention();
+        membership = new Membership(header.getMembership());
+        leaders.clear();
+        leaders.addAll(header.getLeadersList());
+        assembler.getPendingChunks().clear();
+        assembler.getPendingChunks().addAll(header.getPendingChunksList());
+        for (int index = 0; index < header.getCampaignCount(); index++) {
+            putCampaign(StateSnapshot.readCampaign(pool, input));
+        }
+    }
+
+    private Message applyCommand(Command command, long leaderNonce, Step step) {
+        switch (command.getKindCase()) {
+            case REPORTS -> {
+                ReportReply.Builder reply = ReportReply.newBuilder();
+                command.getReports().getReportsList().forEach(report -> reply.addDispositions(applyReport(report, step)));
+                return reply.build();
+            }
+            case SUBMISSION -> {
+                return applySubmission(command.getSubmission(), step);
+            }
+            case LEADER_START -> applyLeaderStart(command.getLeaderStart(), leaderNonce);
+            case VERDICT -> applyVerdict(command.getVerdict(), step);
+            case STOP -> getCampaign(command.getStop().getCampaignId())
+                    .applyStop(command.getStop().getReason(), step);
+            case WORKER_CHANGE -> membership.applyWorkerChange(command.getWorkerChange());
+            case MEMBERSHIP_CHANGE -> membership.applyRequest(command.getMembershipChange());
+            case KIND_NOT_SET -> {}
+        }
+        return Empty.getDefaultInstance();
+    }
+
+    private Disposition applyReport(TaskReport report, Step step) {
+        Campaign campaign = campaignsById.get(report.getCampaignId());
+        if (campaign == null) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
+        if (report.hasFailure()) {
+            campaign.applyFailure(report, membership.getMemberCount(), step);
+            return Disposition.DISPOSITION_FAILED_ATTEMPT;
+        }
+        return report.getResult().getKindCase() == TaskResultMessage.KindCase.KIND_NOT_SET
+                ? Disposition.DISPOSITION_DISCARDED
+                : campaign.applyResult(report.getResult(), report.getElapsedUs(), step);
+    }
+
+    private SubmitReply applySubmission(Submission submission, Step step) {
+        CampaignDefinition definition = submission.getRequest().getDefinition();
+        Campaign campaign = campaignsById.values().stream()
+                .filter(other -> other.getSubmissionKey().equals(definition.getSubmissionKey()))
+                .findFirst()
+                .orElse(null);
+        boolean isNew = campaign == null;
+        if (campaign == null) {
+            if (runningCampaignsById.size() >= MAX_RUNNING_CAMPAIGN_COUNT) {
+                throw new InputException(MAX_RUNNING_CAMPAIGN_COUNT
+                        + " campaigns are running, which is the limit; wait for one to end, or cancel one");
+            }
+            campaign = Submissions.createCampaign(++lastCampaignId, submission, pool, step);
+        } else if (!Submissions.isSameCampaign(campaign.getDefinition(), definition)) {
+            throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "
+                    + campaign.getId() + ", which has another target or other search options");
+        } else if (submission.getRequest().getResume()) {
+            campaign.resumeCampaign(definition, step);
+        }
+        putCampaign(campaign);
+        return SubmitReply.newBuilder()
+                .setCampaignId(campaign.getId())
+                .setCreated(isNew)
+                .build();
+    }
+
+    private void applyLeaderStart(LeaderStart start, long leaderNonce) {
+        if (leaders.stream().noneMatch(leader -> leader.getLeaderNonce() == leaderNonce)) {
+            leaders.add(LogPosition.newBuilder()
+                    .setLeaderNonce(leaderNonce)
+                    .setIndex(appliedIndex)
+                    .build());
+        }
+        if (leaders.size() > MAX_LEADER_COUNT) {
+            leaders.remove(0);
+        }
+        membership.initializeMinWorkers(start.getInitialMinWorkers());
+        retention = start.getRetention();
+    }
+
+    private void applyVerdict(VerdictProposal proposal, Step step) {
+        if (proposal.getMembershipVersion() == membership.getVersion()
+                && membership.getMemberCount() >= membership.getMinWorkers()) {
+            getCampaign(proposal.getCampaignId()).applyVerdict(proposal, step);
+        }
+    }
+
+    private void enforceRetention() {
+        List<Campaign> newestFirst = campaignsById.values().stream()
+                .filter(campaign -> !campaign.isRunning())
+                .sorted(Comparator.comparingLong(Campaign::getEndedAtMs)
+                        .thenComparingLong(Campaign::getId)
+                        .reversed())
+                .toList();
+        long byteCount = 0;
+        for (int index = 0; index < newestFirst.size(); index++) {
+            Campaign campaign = newestFirst.get(index);
+            byteCount += campaign.getData().getLists().stream()
+                    .mapToLong(ItemList::getByteCount)
+                    .sum();
+            if ((index >= retention.getMaxCampaignCount() || byteCount > retention.getMaxBytes())
+                    && timeMs - campaign.getEndedAtMs() > retention.getMinAgeMs()) {
+                deleteCampaign(campaign);
+            }
+        }
+    }
+
+    private void putCampaign(Campaign campaign) {
+        campaignsById.put(campaign.getId(), campaign);
+        if (campaign.isRunning()) {
+            runningCampaignsById.put(campaign.getId(), campaign);
+        }
+    }
+
+    private void deleteCampaign(Campaign campaign) {
+        campaignsById.remove(campaign.getId());
+        runningCampaignsById.remove(campaign.getId());
+        campaign.getData().getLists().forEach(ItemList::deleteChunks);
+    }
+
+    private static void checkFormatVersion(int version) {
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "the log has format version " + version + "; this ldfi reads version " + FORMAT_VERSION);
+        }
+    }
+}

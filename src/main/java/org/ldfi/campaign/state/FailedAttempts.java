@@ -1,0 +1,56 @@
+package org.ldfi.campaign.state;
+
+/** The logged failures of a campaign's open tasks, and the rules for when they have repeated often enough. */
+public final class FailedAttempts {
+    static final int REQUIRED_FAILURE_COUNT = 3;
+    /** Failures on fewer workers suffice at this count, because the other workers may be unable to run the target. */
+    private static final int MAX_FAILURE_COUNT = 10;
+
+    private final Long2ObjectMap<List<AttemptFailure>> failuresByTaskId = new Long2ObjectLinkedOpenHashMap<>();
+
+    public List<AttemptFailure> getFailures(long taskId) {
+        return failuresByTaskId.getOrDefault(taskId, List.of());
+    }
+
+    /** Returns whether {@code failure} counts towards a missing-evidence result or an internal error. */
+    public static boolean isCounted(AttemptFailure failure) {
+        return failure.getKind() == FailureKind.FAILURE_KIND_INTERNAL
+                || (failure.getKind() == FailureKind.FAILURE_KIND_TARGET && failure.getFreshTarget());
+    }
+
+    /** Records a failure, unless the same attempt has been recorded. */
+    void addFailure(long taskId, AttemptFailure failure) {
+        if (!getFailures(taskId).contains(failure)) {
+            failuresByTaskId.computeIfAbsent(taskId, id -> new ArrayList<>()).add(failure);
+        }
+    }
+
+    /** Returns whether the task has failed often enough in this way, on different workers where there are any. */
+    boolean isExhausted(long taskId, FailureKind kind, int memberCount) {
+        List<String> workerIds = getFailures(taskId).stream()
+                .filter(failure -> failure.getKind() == kind && isCounted(failure))
+                .map(failure -> failure.getWorker().getWorkerId())
+                .toList();
+        return workerIds.size() >= MAX_FAILURE_COUNT
+                || (workerIds.size() >= REQUIRED_FAILURE_COUNT
+                        && Set.copyOf(workerIds).size() >= Math.min(REQUIRED_FAILURE_COUNT, memberCount));
+    }
+
+    void removeTask(long taskId) {
+        failuresByTaskId.remove(taskId);
+    }
+
+    void removeAllTasks() {
+        failuresByTaskId.clear();
+    }
+
+    List<TaskReport> toReports() {
+        return failuresByTaskId.long2ObjectEntrySet().stream()
+                .flatMap(entry -> entry.getValue().stream()
+                        .map(failure -> TaskReport.newBuilder()
+                                .setTaskId(entry.getLongKey())
+                                .setFailure(failure)
+                                .build()))
+                .toList();
+    }
+}

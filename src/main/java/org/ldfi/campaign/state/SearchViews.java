@@ -1,0 +1,84 @@
+package org.ldfi.campaign.state;
+
+/** Encodes the state of a search for clients. */
+final class SearchViews {
+    static final List<ExportSection> SECTIONS = List.of(
+            ExportSection.EXPORT_SECTION_EXPERIMENTS,
+            ExportSection.EXPORT_SECTION_FAILING_SETS,
+            ExportSection.EXPORT_SECTION_LINEAGE_DELTAS,
+            ExportSection.EXPORT_SECTION_FINDINGS,
+            ExportSection.EXPORT_SECTION_PROGRESS,
+            ExportSection.EXPORT_SECTION_REQUEST_CLASSES);
+
+    private SearchViews() {}
+
+    static boolean isAppendOnly(ExportSection section) {
+        return section == ExportSection.EXPORT_SECTION_EXPERIMENTS
+                || section == ExportSection.EXPORT_SECTION_LINEAGE_DELTAS;
+    }
+
+    static void fillStatus(CampaignStatus.Builder status, Search search) {
+        SearchProgress progress = search.getProgress();
+        long openJobCount = search.getOpenTasks().stream()
+                .filter(Task.Solve.class::isInstance)
+                .count();
+        status.getSummaryBuilder()
+                .setExperimentCount(progress.experimentCount())
+                .setRoundCount(progress.roundCount())
+                .setRequestClassCount(progress.requestClassCount())
+                .setConfirmedFindingCount(progress.findingCount())
+                .setPendingCandidateCount(progress.pendingCandidateCount())
+                .setFailingSetCount(progress.failingSetCount())
+                .setCurrentSize(progress.currentSize())
+                .setOpenExperimentCount(progress.openTaskCount() - openJobCount)
+                .setOpenSolverJobCount(openJobCount)
+                .setLineageVersion(search.getLineageVersion())
+                .setSearchMode(search.getMode().name());
+        status.clearFindings()
+                .addAllFindings(streamFindings(search).toList())
+                .clearNotices()
+                .addAllNotices(search.getNotices())
+                .clearPromises()
+                .addAllPromises(search.getPromises());
+    }
+
+    /** Streams the items of {@code section} from {@code offset} on. */
+    static Stream<ByteString> streamSection(
+            Search search, List<ProgressSample> progress, ExportSection section, long offset) {
+        int lineageVersion = search.getLineageVersion();
+        return switch (section) {
+            case EXPORT_SECTION_EXPERIMENTS -> search.streamExperiments((int) Math.min(offset, Integer.MAX_VALUE))
+                    .map(experiment -> SolverCodec.encodeCountedExperiment(experiment).toByteString());
+            case EXPORT_SECTION_LINEAGE_DELTAS -> search.getDeltas((int) Math.min(offset, lineageVersion), lineageVersion)
+                    .stream();
+            case EXPORT_SECTION_FAILING_SETS -> search.streamFailingSets()
+                    .skip(offset)
+                    .map(set -> SolverCodec.encodeFailingSet(set).toByteString());
+            case EXPORT_SECTION_FINDINGS -> streamFindings(search).skip(offset);
+            case EXPORT_SECTION_PROGRESS -> progress.stream().skip(offset).map(ProgressSample::toByteString);
+            case EXPORT_SECTION_REQUEST_CLASSES -> search.getRequestClasses().stream()
+                    .skip(offset)
+                    .map(requests -> ByteString.copyFrom(requests.toByteArray()));
+            default -> throw new IllegalArgumentException("unknown export section " + section);
+        };
+    }
+
+    /** Returns one page of an append-only section, or all of another, whose items may change between requests. */
+    static ExportReply.Builder readPage(
+            Search search, List<ProgressSample> progress, ExportSection section, long offset) {
+        Iterator<ByteString> items = streamSection(search, progress, section, offset).iterator();
+        ExportReply.Builder reply = ExportReply.newBuilder();
+        long byteCount = 0;
+        while (items.hasNext() && (byteCount < ItemList.CHUNK_BYTES || !isAppendOnly(section))) {
+            ByteString item = items.next();
+            reply.addItems(item);
+            byteCount += item.size();
+        }
+        return reply.setLast(!items.hasNext());
+    }
+
+    private static Stream<ByteString> streamFindings(Search search) {
+        return search.getFindings().stream()
+                .map(finding -> SolverCodec.encodeFinding(finding).toByteString());
+    }
+}

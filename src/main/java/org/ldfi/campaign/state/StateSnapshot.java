@@ -1,0 +1,52 @@
+package org.ldfi.campaign.state;
+
+/** The records of a state, and references to its immutable chunks, which are read only while it is written. */
+final class StateSnapshot implements LogStateMachine.Snapshot {
+    private final BlobPool pool;
+    private final StateHeader header;
+    private final List<CampaignSnapshot> campaigns = new ArrayList<>();
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private record CampaignSnapshot(CampaignRecord record, List<ArchiveStore.Blob> chunks) {}
+
+    StateSnapshot(BlobPool pool, StateHeader header, Collection<Campaign> retainedCampaigns) {
+        this.pool = pool;
+        this.header = header;
+        pool.openSnapshot();
+        for (Campaign campaign : retainedCampaigns) {
+            CampaignRecord.Builder record = campaign.toRecord();
+            List<ArchiveStore.Blob> chunks = new ArrayList<>();
+            for (ItemList list : campaign.getData().getLists()) {
+                List<ArchiveStore.Blob> listChunks = list.captureChunks();
+                record.addChunkCounts(listChunks.size());
+                chunks.addAll(listChunks);
+            }
+            campaigns.add(new CampaignSnapshot(record.build(), chunks));
+        }
+    }
+
+    static Campaign readCampaign(BlobPool pool, InputStream input) throws IOException {
+        CampaignRecord record = Messages.readDelimited(CampaignRecord.parser(), input);
+        return new Campaign(record, CampaignData.readFrom(pool, input, record.getChunkCountsList()));
+    }
+
+    @Override
+    public void writeTo(OutputStream output) throws IOException {
+        CodedOutputStream encoder = CodedOutputStream.newInstance(output);
+        encoder.writeMessageNoTag(header);
+        for (CampaignSnapshot campaign : campaigns) {
+            encoder.writeMessageNoTag(campaign.record());
+            for (ArchiveStore.Blob chunk : campaign.chunks()) {
+                encoder.writeBytesNoTag(chunk.read());
+            }
+        }
+        encoder.flush();
+    }
+
+    @Override
+    public void close() {
+        if (!closed.getAndSet(true)) {
+            pool.closeSnapshot();
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package org.ldfi.campaign.state;
+
+/** Checks campaign definitions, and creates campaigns from them. */
+public final class Submissions {
+    private static final int MAX_DEFINITION_BYTES = 64 << 20;
+    private static final int MAX_KEY_LENGTH = 1024;
+
+    private Submissions() {}
+
+    /**
+     * Checks a definition before it is logged.
+     *
+     * @throws InputException if no campaign can be created from it
+     */
+    public static void validateDefinition(CampaignDefinition definition) {
+        int keyLength = definition.getSubmissionKey().length();
+        if (keyLength == 0 || keyLength > MAX_KEY_LENGTH) {
+            throw new InputException(
+                    "the submission key has " + keyLength + " characters; expected 1 to " + MAX_KEY_LENGTH);
+        }
+        if (definition.getSerializedSize() > MAX_DEFINITION_BYTES) {
+            throw new InputException("the campaign's target and requests take " + definition.getSerializedSize()
+                    + " bytes; the limit is " + MAX_DEFINITION_BYTES);
+        }
+        if (definition.getMaxExperiments() < 0
+                || definition.getMaxDurationMs() < 0
+                || definition.getExperimentDelayMs() < 0) {
+            throw new InputException("max_experiments, max_duration_ms and experiment_delay_ms must not be negative");
+        }
+        SearchOptionsMessage options = definition.getSearchOptions();
+        if (options.getSeedsCount() == 0 || options.getRequestsCount() == 0 || options.getMaxFaults() < 0) {
+            throw new InputException("a campaign needs at least one seed, one request and a max_faults of 0 or more");
+        }
+        try {
+            new Search(SolverCodec.decodeOptions(options), CampaignData.toLimit(definition.getMaxExperiments()));
+        } catch (IllegalArgumentException | IndexOutOfBoundsException exception) {
+            throw new InputException("invalid search options: " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Returns whether two definitions ask the same question, whatever their budgets, labels and tuning. */
+    static boolean isSameCampaign(CampaignDefinition first, CampaignDefinition second) {
+        return identifyTarget(first.getTarget()).equals(identifyTarget(second.getTarget()))
+                && identifyScope(first.getSearchOptions()).equals(identifyScope(second.getSearchOptions()));
+    }
+
+    static Campaign createCampaign(long id, Submission submission, BlobPool pool, Step step) {
+        CampaignDefinition definition = submission.getRequest().getDefinition();
+        CampaignRecord.Builder record = CampaignRecord.newBuilder()
+                .setMaxExperiments(definition.getMaxExperiments())
+                .setMaxDurationMs(definition.getMaxDurationMs())
+                .setOriginMs(step.timeMs());
+        record.getStatusBuilder()
+                .getSummaryBuilder()
+                .setCampaignId(id)
+                .setSubmissionKey(definition.getSubmissionKey())
+                .setTargetName(definition.getTarget().getName())
+                .setTargetDigest(definition.getTarget().getDigest())
+                .setTargetVersion(definition.getTarget().getVersion())
+                .setMaxFaults(definition.getSearchOptions().getMaxFaults())
+                .setSubmittedAtEpochMs(submission.getEpochMs());
+        return new Campaign(record.build(), CampaignData.create(pool, definition));
+    }
+
+    private static String identifyTarget(PinnedTarget target) {
+        return target.getDigest().isEmpty() ? target.getName() + "\0" + target.getSpecification() : target.getDigest();
+    }
+
+    private static SearchOptionsMessage identifyScope(SearchOptionsMessage options) {
+        return options.toBuilder()
+                .clearWorkerCount()
+                .clearWarmStart()
+                .clearPacking()
+                .build();
+    }
+}

@@ -1,0 +1,98 @@
+package org.ldfi.campaign.worker;
+
+/** Runs queued tasks on the executor, a fixed number at a time. Only the event loop calls it. */
+final class Slots {
+    private final int slotCount;
+    private final EventLoop loop;
+    private final Executor executor;
+    private final BooleanSupplier mayStartTask;
+    private final BiConsumer<LoadedCampaign, TaskReport.Builder> onTaskFinished;
+    private final Queue<Attempt> queue = new ArrayDeque<>();
+    /** The experiments that have run, and occupy their slot for the rest of the experiment delay. */
+    private final Map<Attempt, EventLoop.Timer> delayedAttempts = new LinkedHashMap<>();
+
+    private int busyCount;
+
+    private record Attempt(LoadedCampaign campaign, TaskRunner runner, Task task, boolean needsFreshTarget) {}
+
+    Slots(
+            int slotCount,
+            EventLoop loop,
+            Executor executor,
+            BooleanSupplier mayStartTask,
+            BiConsumer<LoadedCampaign, TaskReport.Builder> onTaskFinished) {
+        this.slotCount = slotCount;
+        this.loop = loop;
+        this.executor = executor;
+        this.mayStartTask = mayStartTask;
+        this.onTaskFinished = onTaskFinished;
+    }
+
+    void enqueueLease(LoadedCampaign campaign, TaskRunner runner, Lease lease) {
+        queue.add(new Attempt(campaign, runner, SolverCodec.decodeTask(lease.getTask()), lease.getFreshTarget()));
+    }
+
+    /** Returns whether a slot will soon be idle unless the leader sends more tasks. */
+    boolean needsTasks() {
+        return queue.isEmpty();
+    }
+
+    /** Drops the tasks among {@code taskIds} that have not started. */
+    void revokeTasks(LoadedCampaign campaign, LongSet taskIds) {
+        queue.removeIf(attempt -> attempt.campaign().equals(campaign)
+                && taskIds.contains(attempt.task().id())
+                && campaign.taskIds.remove(attempt.task().id()));
+    }
+
+    /** Drops all the campaign's tasks, except those that are on a thread. */
+    void dropCampaign(LoadedCampaign campaign) {
+        queue.removeIf(attempt -> attempt.campaign().equals(campaign));
+        delayedAttempts.entrySet().removeIf(entry -> {
+            boolean matches = entry.getKey().campaign().equals(campaign);
+            if (matches) {
+                entry.getValue().cancel();
+                busyCount--;
+            }
+            return matches;
+        });
+    }
+
+    void startTasks() {
+        while (busyCount < slotCount && !queue.isEmpty() && mayStartTask.getAsBoolean()) {
+            Attempt attempt = queue.remove();
+            busyCount++;
+            attempt.campaign().runningJobCount += attempt.task() instanceof Task.Solve ? 1 : 0;
+            long startNanos = loop.getTimeNanos();
+            executor.execute(() -> {
+                TaskReport.Builder report = attempt.runner().runTask(attempt.task(), attempt.needsFreshTarget());
+                long endNanos = loop.getTimeNanos();
+                loop.execute(() -> applyDelay(attempt, report, (endNanos - startNanos) / 1000));
+            });
+        }
+    }
+
+    private void applyDelay(Attempt attempt, TaskReport.Builder report, long elapsedUs) {
+        boolean hasDelay = report.getResult().hasRan() && !attempt.campaign().unloaded;
+        long delayUs = hasDelay ? attempt.runner().getExperimentDelayMs() * 1000 : 0;
+        report.setElapsedUs(Math.max(elapsedUs, delayUs));
+        if (elapsedUs >= delayUs) {
+            finishAttempt(attempt, report);
+            return;
+        }
+        delayedAttempts.put(attempt, loop.schedule((delayUs - elapsedUs + 999) / 1000, () -> {
+            delayedAttempts.remove(attempt);
+            finishAttempt(attempt, report);
+        }));
+    }
+
+    private void finishAttempt(Attempt attempt, TaskReport.Builder report) {
+        LoadedCampaign campaign = attempt.campaign();
+        busyCount--;
+        campaign.runningJobCount -= attempt.task() instanceof Task.Solve ? 1 : 0;
+        campaign.taskIds.remove(attempt.task().id());
+        startTasks();
+        onTaskFinished.accept(
+                campaign,
+                report.setCampaignId(campaign.id).setTaskId(attempt.task().id()));
+    }
+}

@@ -1,0 +1,146 @@
+package org.ldfi.campaign.worker;
+
+/** Runs the tasks of one campaign on the worker's threads, which share its lineage. It is thread-safe. */
+final class TaskRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
+    private static final int MAX_MESSAGE_LENGTH = 4_000;
+    private static final int MAX_RESULT_BYTES = WorkerService.MAX_MESSAGE_BYTES - (2 << 20);
+
+    private final CampaignDefinition definition;
+    private final TargetPool targets;
+    private final Queue<ByteString> unmergedDeltas;
+    private final EventLoop clock;
+    private volatile @Nullable SearchWorker searchWorker;
+    private volatile @Nullable Throwable mergeFailure;
+
+    /** @param unmergedDeltas a thread-safe queue, to which the caller adds each delta once, in order */
+    TaskRunner(
+            CampaignDefinition definition, TargetProvider provider, Queue<ByteString> unmergedDeltas, EventLoop clock) {
+        this.definition = definition;
+        this.targets = new TargetPool(provider, definition.getTarget());
+        this.unmergedDeltas = unmergedDeltas;
+        this.clock = clock;
+    }
+
+    long getExperimentDelayMs() {
+        return definition.getExperimentDelayMs();
+    }
+
+    /** Returns whether a merge has failed, which leaves the lineage in an unknown state. */
+    boolean isBroken() {
+        return mergeFailure != null;
+    }
+
+    /** Does ahead of time what the next task would have to do. That task reports any failure. */
+    void prepareTasks(boolean loadsTarget) {
+        try {
+            if (loadsTarget) {
+                targets.loadFactory();
+            }
+        } catch (TargetException | RuntimeException | Error exception) {
+            LOGGER.debug("cannot load the target ahead of its first experiment", exception);
+        }
+        try {
+            mergeDeltas();
+        } catch (IllegalStateException exception) {
+            LOGGER.debug("cannot merge lineage ahead of its first task", exception);
+        }
+    }
+
+    /** Returns a report with a result or a failure. The caller adds the identities and the elapsed time. */
+    TaskReport.Builder runTask(Task task, boolean needsFreshTarget) {
+        try {
+            SearchWorker search = searchWorker;
+            if (search == null || search.getLineageVersion() < task.lineageVersion() || isBroken()) {
+                search = mergeDeltas();
+            }
+            TaskReport.Builder report = task instanceof Task.Run run
+                    ? runExperiment(search, run, needsFreshTarget || run.freshTarget())
+                    : toReport(search.solveJob((Task.Solve) task));
+            // A merge that failed meanwhile may have exposed half of a delta to this task.
+            checkMerges();
+            return report;
+        } catch (RuntimeException | Error exception) {
+            LOGGER.warn("task {} failed", task.id(), exception);
+            return toFailure(FailureKind.FAILURE_KIND_INTERNAL, Futures.describeFailure(exception), false);
+        }
+    }
+
+    void close() {
+        targets.close();
+    }
+
+    private TaskReport.Builder runExperiment(SearchWorker search, Task.Run task, boolean needsFreshTarget) {
+        long startMs = clock.getTimeMs();
+        TargetPool.Loan loan;
+        try {
+            loan = targets.acquireTarget(needsFreshTarget);
+        } catch (TargetException | InputException exception) {
+            return toFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
+        }
+        Evidence evidence = null;
+        try {
+            evidence = loan.target().run(task.experiment());
+        } catch (InputException exception) {
+            return toFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
+        } catch (TargetException exception) {
+            FailureKind kind = exception.isInfrastructureFailure()
+                    ? FailureKind.FAILURE_KIND_INFRASTRUCTURE
+                    : FailureKind.FAILURE_KIND_TARGET;
+            return toFailure(kind, exception.getMessage(), loan.isFresh());
+        } finally {
+            targets.releaseTarget(loan, evidence != null);
+        }
+        long elapsedMs = Math.max(clock.getTimeMs() - startMs, getExperimentDelayMs());
+        return toReport(search.reduceEvidence(task, evidence, elapsedMs));
+    }
+
+    private synchronized SearchWorker mergeDeltas() {
+        checkMerges();
+        try {
+            SearchWorker search = searchWorker;
+            if (search == null) {
+                search = new SearchWorker(SolverCodec.decodeOptions(definition.getSearchOptions()));
+                searchWorker = search;
+            }
+            List<ByteString> deltas = new ArrayList<>();
+            for (ByteString delta = unmergedDeltas.poll(); delta != null; delta = unmergedDeltas.poll()) {
+                deltas.add(delta);
+            }
+            search.mergeDeltas(search.getLineageVersion(), deltas);
+            return search;
+        } catch (RuntimeException | Error exception) {
+            mergeFailure = exception;
+            throw toMergeException(exception);
+        }
+    }
+
+    private void checkMerges() {
+        Throwable failure = mergeFailure;
+        if (failure != null) {
+            throw toMergeException(failure);
+        }
+    }
+
+    private static IllegalStateException toMergeException(Throwable cause) {
+        return new IllegalStateException("cannot merge lineage: " + Futures.describeFailure(cause), cause);
+    }
+
+    private static TaskReport.Builder toReport(TaskResult result) {
+        TaskResultMessage message = SolverCodec.encodeResult(result);
+        if (message.getSerializedSize() > MAX_RESULT_BYTES) {
+            throw new IllegalStateException(
+                    "the result takes " + message.getSerializedSize() + " bytes; the limit is " + MAX_RESULT_BYTES);
+        }
+        return TaskReport.newBuilder().setResult(message);
+    }
+
+    private static TaskReport.Builder toFailure(FailureKind kind, @Nullable String message, boolean isFreshTarget) {
+        String text = Objects.toString(message, "");
+        return TaskReport.newBuilder()
+                .setFailure(AttemptFailure.newBuilder()
+                        .setKind(kind)
+                        .setMessage(text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)))
+                        .setFreshTarget(isFreshTarget));
+    }
+}

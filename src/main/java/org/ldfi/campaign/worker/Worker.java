@@ -1,0 +1,272 @@
+package org.ldfi.campaign.worker;
+
+/**
+ * A worker. It keeps one poll outstanding, which is both its heartbeat and its request for leases, and holds nothing
+ * that the cluster cannot compute again.
+ *
+ * <p>The public methods are thread-safe; everything else runs on the event loop. The executor runs the tasks, merges
+ * lineage and closes targets, so it needs more threads than there are slots.
+ */
+public final class Worker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+    private static final long POLL_TIMEOUT_MS = 2_500;
+    private static final long DEFINITION_TIMEOUT_MS = 10_000;
+    private static final long SHUTDOWN_TIMEOUT_MS = 3_000;
+    private static final long MAX_RETRY_DELAY_MS = 200;
+
+    private final WorkerOptions options;
+    private final WorkerIdentity identity;
+    private final WorkerService service;
+    private final TargetProvider targetProvider;
+    private final EventLoop loop;
+    private final Executor executor;
+    private final Reporter reporter;
+    private final Slots slots;
+    private final Map<Long, LoadedCampaign> campaignsById = new LinkedHashMap<>();
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private PollReply lastReply = PollReply.getDefaultInstance();
+    private long pollSequence;
+    private long attemptSequence;
+    private int pollTimeoutCount;
+    private int pollFailureCount;
+    private boolean stopping;
+    private boolean leaving;
+
+    public Worker(
+            WorkerOptions options,
+            WorkerService service,
+            TargetProvider targetProvider,
+            EventLoop loop,
+            Executor executor) {
+        this.options = options;
+        this.identity = WorkerIdentity.newBuilder()
+                .setWorkerId(options.workerId())
+                .setIncarnation(loop.createNonce())
+                .build();
+        this.service = service;
+        this.targetProvider = targetProvider;
+        this.loop = loop;
+        this.executor = executor;
+        this.reporter = new Reporter(identity, service, loop, this::onAcknowledged);
+        this.slots = new Slots(
+                options.slotCount(), loop, executor, () -> !reporter.isBacklogged(), this::onTaskFinished);
+    }
+
+    public void start() {
+        loop.execute(this::sendPoll);
+    }
+
+    /** Completes after {@link #shutdown}, or after the operator has retired this worker. */
+    public CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    /**
+     * Gives up the unfinished tasks, delivers the finished ones and leaves the membership. It completes within a few
+     * seconds even if no leader answers.
+     */
+    public CompletableFuture<Void> shutdown() {
+        loop.execute(this::beginShutdown);
+        return termination;
+    }
+
+    private void beginShutdown() {
+        if (stopping) {
+            return;
+        }
+        stopping = true;
+        unloadAllCampaigns();
+        loop.schedule(SHUTDOWN_TIMEOUT_MS, () -> {
+            reporter.discardReports();
+            termination.complete(null);
+        });
+        reporter.flushQueue();
+        onAcknowledged();
+    }
+
+    private void onAcknowledged() {
+        slots.startTasks();
+        if (stopping && !leaving && reporter.isIdle()) {
+            leaving = true;
+            sendLeave();
+        }
+    }
+
+    private void sendLeave() {
+        if (!termination.isDone()) {
+            Calls.awaitReply(
+                    loop,
+                    service.leave(LeaveRequest.newBuilder().setWorker(identity).build()),
+                    POLL_TIMEOUT_MS,
+                    reply -> termination.complete(null),
+                    failure -> loop.schedule(Calls.RETRY_DELAY_MS, this::sendLeave));
+        }
+    }
+
+    private void sendPoll() {
+        if (stopping) {
+            return;
+        }
+        CompletableFuture<PollReply> call = service.poll(buildPoll());
+        Calls.awaitReply(loop, call, Calls.scaleTimeout(POLL_TIMEOUT_MS, pollTimeoutCount), this::onPollReply, failure -> {
+            LOGGER.debug("poll {} failed: {}", pollSequence, failure.toString());
+            pollTimeoutCount += call.isCancelled() ? 1 : 0;
+            // The first retries are quick, because each may only try the next coordinator.
+            loop.schedule(Math.min(MAX_RETRY_DELAY_MS, 10L * pollFailureCount++), this::sendPoll);
+        });
+    }
+
+    private PollRequest buildPoll() {
+        Map<Long, HeldCampaign.Builder> heldById = new LinkedHashMap<>();
+        campaignsById.forEach((id, campaign) -> heldById.put(
+                id,
+                HeldCampaign.newBuilder()
+                        .setCampaignId(id)
+                        .setLineageVersion(campaign.lineageVersion)
+                        .addAllTaskIds(campaign.taskIds)));
+        reporter.streamUnacknowledged().forEach(report -> {
+            HeldCampaign.Builder held = heldById.get(report.getCampaignId());
+            if (held != null) {
+                held.addTaskIds(report.getTaskId());
+            }
+        });
+        PollRequest.Builder request = PollRequest.newBuilder()
+                .setWorker(identity)
+                .setSequence(++pollSequence)
+                .setSlotCount(options.slotCount())
+                .setBarrierSequence(lastReply.getBarrierSequence())
+                .putAllLabels(options.labels());
+        if (lastReply.hasPosition()) {
+            request.setPosition(lastReply.getPosition());
+        }
+        heldById.values().forEach(request::addCampaigns);
+        return request.build();
+    }
+
+    private void onPollReply(PollReply reply) {
+        if (stopping) {
+            return;
+        }
+        pollTimeoutCount = 0;
+        pollFailureCount = 0;
+        if (reply.getRetired()) {
+            LOGGER.info("worker {} has been retired", options.workerId());
+            beginShutdown();
+            return;
+        }
+        if (reply.getReset()) {
+            LOGGER.warn("the cluster's log no longer holds this worker's tasks; discarding them");
+            unloadAllCampaigns();
+            reporter.discardReports();
+        }
+        lastReply = reply.toBuilder().clearCampaigns().build();
+        reporter.setPosition(reply.getPosition());
+        reply.getCampaignsList().forEach(this::applyUpdate);
+        slots.startTasks();
+        sendPoll();
+    }
+
+    private void applyUpdate(CampaignUpdate update) {
+        LoadedCampaign campaign = campaignsById.get(update.getCampaignId());
+        if (update.getEnded()) {
+            if (campaign != null) {
+                unloadCampaign(campaign);
+            }
+            return;
+        }
+        if (update.getFirstDeltaIndex() != (campaign == null ? 0 : campaign.lineageVersion)) {
+            // The campaign was unloaded after the poll was sent. The next poll gives these leases back.
+            return;
+        }
+        if (campaign == null) {
+            campaign = new LoadedCampaign(update.getCampaignId());
+            campaignsById.put(campaign.id, campaign);
+            fetchDefinition(campaign, 0);
+        }
+        campaign.unmergedDeltas.addAll(update.getDeltasList());
+        campaign.lineageVersion += update.getDeltasCount();
+        if (update.getRevokedTaskIdsCount() > 0) {
+            slots.revokeTasks(campaign, new LongOpenHashSet(update.getRevokedTaskIdsList()));
+        }
+        for (Lease lease : update.getLeasesList()) {
+            if (campaign.taskIds.add(lease.getTask().getId())) {
+                campaign.waitingLeases.add(lease);
+            }
+        }
+        advanceCampaign(campaign, false);
+    }
+
+    private void fetchDefinition(LoadedCampaign campaign, int failureCount) {
+        if (campaign.unloaded) {
+            return;
+        }
+        Calls.awaitReply(
+                loop,
+                service.getDefinition(
+                        DefinitionRequest.newBuilder().setCampaignId(campaign.id).build()),
+                Calls.scaleTimeout(DEFINITION_TIMEOUT_MS, failureCount),
+                definition -> {
+                    if (!campaign.unloaded) {
+                        campaign.runner = new TaskRunner(definition, targetProvider, campaign.unmergedDeltas, loop);
+                        advanceCampaign(campaign, true);
+                        slots.startTasks();
+                    }
+                },
+                failure -> loop.schedule(
+                        Calls.RETRY_DELAY_MS,
+                        () -> fetchDefinition(
+                                campaign, failureCount + (failure instanceof CancellationException ? 1 : 0))));
+    }
+
+    /** Queues the campaign's new leases, and merges its new deltas before a task has to wait for that. */
+    private void advanceCampaign(LoadedCampaign campaign, boolean isNew) {
+        TaskRunner runner = campaign.runner;
+        if (runner == null || campaign.unloaded) {
+            return;
+        }
+        boolean hasNewJob = false;
+        for (Lease lease : campaign.waitingLeases) {
+            hasNewJob |= lease.getTask().hasJob();
+            slots.enqueueLease(campaign, runner, lease);
+        }
+        campaign.waitingLeases.clear();
+        // A merge waits for running solver jobs, and would block every other task meanwhile.
+        if ((isNew || !campaign.unmergedDeltas.isEmpty())
+                && !campaign.preparing
+                && !hasNewJob
+                && campaign.runningJobCount == 0) {
+            campaign.preparing = true;
+            executor.execute(() -> {
+                runner.prepareTasks(isNew);
+                loop.execute(() -> campaign.preparing = false);
+            });
+        }
+    }
+
+    private void onTaskFinished(LoadedCampaign campaign, TaskReport.Builder report) {
+        if (campaign.unloaded) {
+            return;
+        }
+        if (report.hasFailure()) {
+            report.getFailureBuilder().setWorker(identity).setAttemptSequence(++attemptSequence);
+        }
+        boolean isUrgent = slots.needsTasks() || !report.getResult().hasRan();
+        reporter.addReport(report.build(), isUrgent);
+        if (campaign.runner != null && campaign.runner.isBroken()) {
+            unloadCampaign(campaign);
+        }
+    }
+
+    private void unloadAllCampaigns() {
+        List.copyOf(campaignsById.values()).forEach(this::unloadCampaign);
+    }
+
+    private void unloadCampaign(LoadedCampaign campaign) {
+        campaignsById.remove(campaign.id);
+        campaign.unloaded = true;
+        slots.dropCampaign(campaign);
+        if (campaign.runner != null) {
+            executor.execute(campaign.runner::close);
+        }
+    }
+}

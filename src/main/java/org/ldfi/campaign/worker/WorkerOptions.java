@@ -1,0 +1,18 @@
+package org.ldfi.campaign.worker;
+
+/**
+ * The settings of a worker.
+ *
+ * @param workerId unique in the cluster, and stable across restarts
+ * @param slotCount how many tasks run at once
+ * @param labels shown in the cluster's status, such as the host and the process id
+ */
+public record WorkerOptions(String workerId, int slotCount, Map<String, String> labels) {
+    public WorkerOptions {
+        if (workerId.isEmpty() || slotCount < 1) {
+            throw new InputException("a worker needs an id and at least 1 slot; the id is '" + workerId
+                    + "' and the slot count is " + slotCount);
+        }
+        labels = Map.copyOf(labels);
+    }
+}

@@ -1,0 +1,2 @@
+/** The worker loop: it polls for leases, runs experiments and solver jobs, and reports until it is acknowledged. */
+package org.ldfi.campaign.worker;

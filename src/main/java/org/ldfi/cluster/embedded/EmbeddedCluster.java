@@ -1,0 +1,81 @@
+package org.ldfi.cluster.embedded;
+
+/**
+ * A coordinator and a worker in this process, durable in one directory. Opening the directory again, also after a kill,
+ * continues its campaigns.
+ */
+public final class EmbeddedCluster implements AutoCloseable {
+    private static final String WORKER_ID = "embedded";
+
+    /** In the order in which they are closed. */
+    private final Deque<Closeable> resources;
+
+    private final ClientService client;
+
+    private EmbeddedCluster(Deque<Closeable> resources, ClientService client) {
+        this.resources = resources;
+        this.client = client;
+    }
+
+    /**
+     * Opens or creates the state in {@code directory}, and runs up to {@code workerCount} tasks at once.
+     *
+     * @throws InputException if another process uses {@code directory}, or its log is corrupt
+     */
+    public static EmbeddedCluster open(Path directory, int workerCount, TargetProvider targetProvider) {
+        WorkerOptions workerOptions = new WorkerOptions(WORKER_ID, workerCount, Map.of());
+        Deque<Closeable> resources = new ArrayDeque<>();
+        try {
+            resources.push(DirectoryLock.acquire(directory));
+            FileArchiveStore archiveStore = new FileArchiveStore(directory.resolve("archive"));
+            resources.push(archiveStore::deleteBlobs);
+            LocalLog log = new LocalLog(directory.resolve("log"));
+            ThreadEventLoop loop = new ThreadEventLoop("coordinator");
+            Coordinator coordinator = new Coordinator(log, loop, archiveStore, CoordinatorOptions.DEFAULT);
+            resources.push(loop::close);
+            resources.push(coordinator::stopLeading);
+            resources.push(log);
+            log.start(coordinator);
+            LocalWorker worker = new LocalWorker(workerOptions, coordinator, targetProvider);
+            resources.push(worker::close);
+            // The client's next call fails, rather than waiting for a campaign that can no longer finish.
+            Consumer<@Nullable Throwable> stopLog = failure -> {
+                if (failure != null) {
+                    log.recordFailure(new IllegalStateException(Futures.describeFailure(failure), failure));
+                }
+            };
+            Futures.observe(loop.getFailure(), (failure, ignored) -> stopLog.accept(failure));
+            Futures.observe(worker.getTermination(), (ignored, failure) -> stopLog.accept(failure));
+            return new EmbeddedCluster(resources, coordinator);
+        } catch (IOException exception) {
+            closeResources(resources);
+            throw new UncheckedIOException("cannot open " + directory + ": " + exception, exception);
+        } catch (RuntimeException exception) {
+            closeResources(resources);
+            throw exception;
+        }
+    }
+
+    public ClientService getClient() {
+        return client;
+    }
+
+    @Override
+    public void close() {
+        closeResources(resources);
+    }
+
+    private static void closeResources(Deque<Closeable> resources) {
+        Closeable resource = resources.poll();
+        if (resource == null) {
+            return;
+        }
+        try {
+            resource.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        } finally {
+            closeResources(resources);
+        }
+    }
+}

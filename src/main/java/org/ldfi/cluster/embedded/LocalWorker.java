@@ -1,0 +1,38 @@
+package org.ldfi.cluster.embedded;
+
+/** A started {@link Worker} with its threads. */
+public final class LocalWorker implements AutoCloseable {
+    private static final long SHUTDOWN_TIMEOUT_MS = 5_000;
+    private static final long TASK_TIMEOUT_MS = 2_000;
+    /** Traces are processed recursively. Only the pages that a thread touches take memory. */
+    private static final long STACK_BYTES = 64 << 20;
+
+    private final ThreadEventLoop loop = new ThreadEventLoop("worker");
+    private final ExecutorService executor = Executors.newCachedThreadPool(Threads.createFactory("task", STACK_BYTES));
+    private final Worker worker;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+    public LocalWorker(WorkerOptions options, WorkerService service, TargetProvider targetProvider) {
+        worker = new Worker(options, service, targetProvider, loop, executor);
+        Futures.forward(worker.getTermination(), termination);
+        Futures.observe(loop.getFailure(), (failure, ignored) -> termination.completeExceptionally(failure));
+        worker.start();
+    }
+
+    /** Completes when the worker has shut down or has been retired, and fails if its event loop has failed. */
+    public CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    /** Shuts the worker down cleanly, and closes its targets. */
+    @Override
+    public void close() {
+        worker.shutdown()
+                .completeOnTimeout(null, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
+        loop.close();
+        if (!Threads.awaitTermination(executor, TASK_TIMEOUT_MS)) {
+            executor.shutdownNow();
+        }
+    }
+}
