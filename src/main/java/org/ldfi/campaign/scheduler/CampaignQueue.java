@@ -1,5 +1,21 @@
 package org.ldfi.campaign.scheduler;
 
+import java.util.ArrayList;
+import org.ldfi.campaign.state.Campaign;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import org.ldfi.solver.Search;
+import java.util.Set;
+import org.ldfi.solver.Task;
+import org.ldfi.solver.TaskListener;
+import java.util.TreeSet;
+
 /** The open tasks of one running campaign, their measured cost, and the campaign's use of the workers. */
 final class CampaignQueue implements TaskListener {
     /** Experiments that cost less than this are leased in batches. */

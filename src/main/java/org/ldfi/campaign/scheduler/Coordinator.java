@@ -1,5 +1,47 @@
 package org.ldfi.campaign.scheduler;
 
+import org.ldfi.campaign.ArchiveStore;
+import com.google.protobuf.ByteString;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CancelRequest;
+import org.ldfi.campaign.ClientService;
+import org.ldfi.campaign.proto.ClusterStatus;
+import org.ldfi.campaign.proto.ClusterStatusRequest;
+import java.util.concurrent.CompletableFuture;
+import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.proto.ExportReply;
+import org.ldfi.campaign.proto.ExportRequest;
+import java.util.function.Function;
+import org.ldfi.campaign.Futures;
+import java.io.IOException;
+import java.io.InputStream;
+import org.ldfi.campaign.proto.LeaveReply;
+import org.ldfi.campaign.proto.LeaveRequest;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.ldfi.campaign.proto.ListReply;
+import org.ldfi.campaign.proto.ListRequest;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.LogStateMachine;
+import org.ldfi.campaign.proto.MembershipRequest;
+import com.google.protobuf.Message;
+import org.ldfi.campaign.NotLeaderException;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.PollReply;
+import org.ldfi.campaign.proto.PollRequest;
+import org.ldfi.campaign.ReplicatedLog;
+import org.ldfi.campaign.proto.ReportReply;
+import org.ldfi.campaign.proto.ReportRequest;
+import java.util.Set;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.campaign.proto.StatusRequest;
+import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.campaign.proto.SubmitRequest;
+import org.ldfi.campaign.WorkerService;
+
 /**
  * One coordinator: the state machine that its log drives and, while it leads, the services for workers and clients.
  *
@@ -25,7 +67,7 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
 
     @Override
     public void apply(long index, long term, ByteString entry) {
-        LogEntry parsed = Messages.parse(LogEntry.parser(), entry);
+        LogEntry parsed = SolverCodec.parseMessage(LogEntry.parser(), entry);
         synchronized (lock) {
             List<Message> outcomes = state.applyEntry(index, term, parsed);
             if (leader != null && outcomes != null) {

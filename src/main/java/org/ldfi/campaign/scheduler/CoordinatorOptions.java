@@ -1,5 +1,8 @@
 package org.ldfi.campaign.scheduler;
 
+import java.time.Duration;
+import org.ldfi.campaign.proto.Retention;
+
 /**
  * The settings of a coordinator.
  *

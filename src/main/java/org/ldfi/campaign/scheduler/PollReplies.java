@@ -1,5 +1,15 @@
 package org.ldfi.campaign.scheduler;
 
+import com.google.protobuf.ByteString;
+import org.ldfi.campaign.proto.CampaignUpdate;
+import java.util.function.Function;
+import org.ldfi.campaign.proto.HeldCampaign;
+import org.ldfi.campaign.proto.Lease;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.ldfi.solver.SolverCodec;
+
 /** Decides what a worker is sent besides its leases: lineage deltas, revocations and the ends of campaigns. */
 final class PollReplies {
     /** Up to this many running campaigns, workers load each one before their first task of it. */

@@ -1,5 +1,23 @@
 package org.ldfi.campaign.scheduler;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.campaign.proto.Command;
+import java.util.concurrent.CompletableFuture;
+import org.ldfi.campaign.proto.EntryChunk;
+import org.ldfi.model.InputException;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.ldfi.campaign.proto.LogEntry;
+import com.google.protobuf.Message;
+import org.ldfi.campaign.NotLeaderException;
+import java.util.Queue;
+import org.ldfi.campaign.proto.Rejection;
+import java.util.TreeMap;
+import org.ldfi.campaign.UnavailableException;
+
 /**
  * Turns commands into log entries. An idle log gets a command at once; under load, the commands that arrive while
  * earlier entries commit share one entry. An entry over the log's size limit is split into chunks.

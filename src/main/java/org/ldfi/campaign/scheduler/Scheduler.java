@@ -1,5 +1,34 @@
 package org.ldfi.campaign.scheduler;
 
+import java.util.ArrayList;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.Command;
+import java.util.concurrent.CompletableFuture;
+import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.proto.HeldCampaign;
+import org.ldfi.model.InputException;
+import org.ldfi.campaign.proto.LeaveReply;
+import java.util.List;
+import org.ldfi.campaign.proto.LogPosition;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.ldfi.campaign.state.Membership;
+import org.ldfi.campaign.proto.PollReply;
+import org.ldfi.campaign.proto.PollRequest;
+import java.util.function.Predicate;
+import org.ldfi.campaign.proto.ReportReply;
+import org.ldfi.campaign.proto.ReportRequest;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.proto.WorkerRecord;
+import org.ldfi.campaign.proto.WorkerState;
+
 /** Serves the workers during one term: polls, leases and reports. */
 final class Scheduler {
     static final long TICK_INTERVAL_MS = 50;

@@ -1,5 +1,18 @@
 package org.ldfi.campaign.scheduler;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.PollReply;
+import org.ldfi.campaign.proto.PollRequest;
+import java.util.function.Predicate;
+import org.ldfi.campaign.proto.WorkerIdentity;
+
 /** What the leader knows about one start of one worker: its outstanding poll and its leases. */
 final class Session {
     /** A worker gets batches of up to this much work for each slot, and more when half of it is left. */

@@ -1,5 +1,26 @@
 package org.ldfi.campaign.scheduler;
 
+import java.util.ArrayList;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.campaign.proto.ClusterStatus;
+import java.util.Collection;
+import org.ldfi.campaign.proto.Command;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.ldfi.campaign.state.Membership;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.proto.WorkerRecord;
+import org.ldfi.campaign.proto.WorkerState;
+import org.ldfi.campaign.proto.WorkerStatus;
+
 /** Tracks which workers are live, and keeps the logged membership in step with that. */
 final class SessionTable {
     private static final int MAX_LISTED_WORKER_COUNT = 5;

@@ -1,5 +1,7 @@
 package org.ldfi.campaign.scheduler;
 
+import org.ldfi.solver.Task;
+
 /** The scheduling state of a task that is open, or that was closed while a worker still holds it. */
 final class TaskEntry {
     final CampaignQueue queue;

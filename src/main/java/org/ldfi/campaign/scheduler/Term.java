@@ -1,5 +1,13 @@
 package org.ldfi.campaign.scheduler;
 
+import org.ldfi.campaign.state.CampaignStateMachine;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.Futures;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.ReplicatedLog;
+
 /** One leadership, and what its components share. Actions that it runs hold the lock, and stop when it ends. */
 final class Term {
     final long number;

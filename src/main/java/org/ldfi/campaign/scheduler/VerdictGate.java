@@ -1,5 +1,20 @@
 package org.ldfi.campaign.scheduler;
 
+import java.util.ArrayList;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.campaign.state.Campaign;
+import java.util.stream.Collectors;
+import org.ldfi.campaign.proto.Command;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.PollRequest;
+import java.util.Set;
+import org.ldfi.campaign.proto.StopProposal;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.VerdictProposal;
+import org.ldfi.campaign.proto.WorkerIdentity;
+
 /**
  * Proposes verdicts, and the end of campaigns whose budget is spent.
  *

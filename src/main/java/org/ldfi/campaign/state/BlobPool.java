@@ -1,5 +1,10 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.campaign.ArchiveStore;
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import java.util.List;
+
 /** Stores blobs, and defers their deletion while a snapshot may read them. It is thread-safe. */
 final class BlobPool {
     private final ArchiveStore store;

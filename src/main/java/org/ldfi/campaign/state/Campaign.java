@@ -1,5 +1,32 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.campaign.proto.AttemptFailure;
+import java.util.BitSet;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.ExportReply;
+import org.ldfi.campaign.proto.ExportSection;
+import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.Futures;
+import org.ldfi.model.InputException;
+import org.ldfi.solver.proto.JudgementMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.solver.Task;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.solver.TaskResult;
+import org.ldfi.solver.proto.TaskResultMessage;
+import org.ldfi.campaign.proto.Verdict;
+import org.ldfi.campaign.proto.VerdictProposal;
+
 /**
  * The logged facts of one campaign. While it runs, it has a {@link Search}; when it ends, the search's results move to
  * the archive and only the status stays on the heap.
@@ -21,7 +48,7 @@ public final class Campaign {
                 .clearChunkCounts();
         this.summary = record.getStatusBuilder().getSummaryBuilder();
         this.data = data;
-        this.countedTaskIds = BitSet.valueOf(initialRecord.getCountedTaskIds().asReadOnlyByteBuffer());
+        this.countedTaskIds = SolverCodec.decodeBitSet(initialRecord.getCountedTaskIds());
         initialRecord
                 .getFailedAttemptsList()
                 .forEach(report -> failedAttempts.addFailure(report.getTaskId(), report.getFailure()));
@@ -121,11 +148,12 @@ public final class Campaign {
         if (effect == Search.Effect.IGNORED) {
             return countedTaskIds.get((int) result.getTaskId()) ? countDuplicate() : Disposition.DISPOSITION_DISCARDED;
         }
+        boolean isFirst = !countedTaskIds.get((int) result.getTaskId());
         countResult(result, elapsedUs, step);
-        if (effect == Search.Effect.CONTRADICTED) {
+        if (search.getStatus() == Search.Status.NONDETERMINISTIC) {
             endCampaign(
                     StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
-            return Disposition.DISPOSITION_CONFLICT;
+            return isFirst ? Disposition.DISPOSITION_COUNTED : Disposition.DISPOSITION_CONFLICT;
         }
         if (ProgressSampler.isDue(record, getElapsedMs(step.timeMs()))) {
             ProgressSampler.addSample(record, search, getElapsedMs(step.timeMs()));
@@ -226,7 +254,7 @@ public final class Campaign {
 
     CampaignRecord.Builder toRecord() {
         return record.build().toBuilder()
-                .setCountedTaskIds(ByteString.copyFrom(countedTaskIds.toByteArray()))
+                .setCountedTaskIds(SolverCodec.encodeBitSet(countedTaskIds))
                 .addAllFailedAttempts(failedAttempts.toReports());
     }
 

@@ -1,5 +1,19 @@
 package org.ldfi.campaign.state;
 
+import java.util.ArrayList;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.ExportReply;
+import org.ldfi.campaign.proto.ExportSection;
+import org.ldfi.campaign.proto.HistoryItem;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.ldfi.campaign.proto.ProgressSample;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SolverCodec;
+import java.util.stream.Stream;
+import org.ldfi.solver.proto.TaskResultMessage;
+
 /** The bulk data of one campaign: its definition, the results that rebuild its search, and its final export. */
 final class CampaignData {
     private final BlobPool pool;
@@ -29,7 +43,7 @@ final class CampaignData {
     }
 
     CampaignDefinition readDefinition() {
-        return Messages.parse(
+        return SolverCodec.parseMessage(
                 CampaignDefinition.parser(),
                 definition.streamItems().findFirst().orElseThrow());
     }
@@ -50,7 +64,7 @@ final class CampaignData {
     /** Returns the first result of a task that has one. */
     TaskResultMessage findResult(long taskId) {
         return history.streamItemsNear(taskId)
-                .map(item -> Messages.parse(HistoryItem.parser(), item))
+                .map(item -> SolverCodec.parseMessage(HistoryItem.parser(), item))
                 .filter(item -> item.hasResult() && item.getResult().getTaskId() == taskId)
                 .findFirst()
                 .orElseThrow()
@@ -63,7 +77,7 @@ final class CampaignData {
                 SolverCodec.decodeOptions(campaignDefinition.getSearchOptions()),
                 toLimit(campaignDefinition.getMaxExperiments()));
         history.streamItems()
-                .map(item -> Messages.parse(HistoryItem.parser(), item))
+                .map(item -> SolverCodec.parseMessage(HistoryItem.parser(), item))
                 .forEachOrdered(item -> {
                     if (item.hasResult()) {
                         search.applyResult(SolverCodec.decodeResult(item.getResult()));
@@ -95,7 +109,7 @@ final class CampaignData {
         List<ProgressSample> progress = sections.get(
                         SearchViews.SECTIONS.indexOf(ExportSection.EXPORT_SECTION_PROGRESS))
                 .streamItems()
-                .map(item -> Messages.parse(ProgressSample.parser(), item))
+                .map(item -> SolverCodec.parseMessage(ProgressSample.parser(), item))
                 .toList();
         sections.forEach(ItemList::deleteChunks);
         sections.clear();

@@ -1,5 +1,38 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.campaign.ArchiveStore;
+import java.util.ArrayList;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import java.util.Collection;
+import java.util.Collections;
+import org.ldfi.campaign.proto.Command;
+import java.util.Comparator;
+import org.ldfi.campaign.proto.Disposition;
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import org.ldfi.model.InputException;
+import java.io.InputStream;
+import org.ldfi.campaign.proto.LeaderStart;
+import java.util.List;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.proto.LogPosition;
+import org.ldfi.campaign.LogStateMachine;
+import java.util.Map;
+import org.ldfi.campaign.proto.MembershipRecord;
+import com.google.protobuf.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.ldfi.campaign.proto.Rejection;
+import org.ldfi.campaign.proto.ReportReply;
+import org.ldfi.campaign.proto.Retention;
+import org.ldfi.campaign.proto.StateHeader;
+import org.ldfi.campaign.proto.Submission;
+import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.solver.proto.TaskResultMessage;
+import java.util.TreeMap;
+import org.ldfi.campaign.proto.VerdictProposal;
+
 /** Applies log entries. Every command is idempotent, and is checked against logged facts alone. */
 public final class CampaignStateMachine {
     public static final int FORMAT_VERSION = 1;
@@ -116,7 +149,7 @@ public final class CampaignStateMachine {
 
     /** Replaces the state. After a failure, only another call of this method is allowed. */
     public void restoreSnapshot(InputStream input) throws IOException {
-        StateHeader header = Messages.readDelimited(StateHeader.parser(), input);
+        StateHeader header = StateSnapshot.readMessage(StateHeader.parser(), input);
         checkFormatVersion(header.getFormatVersion());
         List.copyOf(campaignsById.values()).forEach(this::deleteCampaign);
         appliedIndex = header.getAppliedIndex();

@@ -1,5 +1,14 @@
 package org.ldfi.campaign.state;
 
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.ldfi.campaign.proto.LogEntry;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.solver.SolverCodec;
+import java.util.TreeMap;
+
 /** Joins the chunks of large entries, which may be committed in any order, more than once, or only in part. */
 final class EntryAssembler {
     private final List<LogEntry> pendingChunks = new ArrayList<>();
@@ -23,7 +32,7 @@ final class EntryAssembler {
             return null;
         }
         pendingChunks.removeIf(chunk -> chunk.getSequence() == entry.getSequence());
-        return Messages.parse(LogEntry.parser(), ByteString.copyFrom(parts.values()));
+        return SolverCodec.parseMessage(LogEntry.parser(), ByteString.copyFrom(parts.values()));
     }
 
     List<LogEntry> getPendingChunks() {

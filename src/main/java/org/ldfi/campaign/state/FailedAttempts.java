@@ -1,5 +1,14 @@
 package org.ldfi.campaign.state;
 
+import java.util.ArrayList;
+import org.ldfi.campaign.proto.AttemptFailure;
+import org.ldfi.campaign.proto.FailureKind;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Set;
+import org.ldfi.campaign.proto.TaskReport;
+
 /** The logged failures of a campaign's open tasks, and the rules for when they have repeated often enough. */
 public final class FailedAttempts {
     static final int REQUIRED_FAILURE_COUNT = 3;

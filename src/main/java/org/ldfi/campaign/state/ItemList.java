@@ -1,5 +1,18 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.campaign.ArchiveStore;
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import java.util.stream.Collectors;
+import org.ldfi.campaign.proto.ExportReply;
+import java.io.IOException;
+import java.io.InputStream;
+import org.ldfi.campaign.proto.ItemChunk;
+import java.util.List;
+import java.util.function.Predicate;
+import org.ldfi.solver.SolverCodec;
+import java.util.stream.Stream;
+
 /** An append-only list of encoded items, of which only the last, incomplete chunk is on the heap. */
 final class ItemList {
     static final int CHUNK_BYTES = 1 << 20;
@@ -27,7 +40,7 @@ final class ItemList {
     static ItemList readFrom(BlobPool pool, InputStream input, int chunkCount) throws IOException {
         ItemList list = new ItemList(pool);
         for (int index = 0; index < chunkCount; index++) {
-            ItemChunk chunk = Messages.readDelimited(ItemChunk.parser(), input);
+            ItemChunk chunk = StateSnapshot.readMessage(ItemChunk.parser(), input);
             chunk.getItemsList().forEach(item -> list.byteCount += item.size());
             list.storeChunk(chunk);
         }
@@ -111,6 +124,6 @@ final class ItemList {
     }
 
     private static List<ByteString> readItems(Chunk chunk) {
-        return Messages.parse(ItemChunk.parser(), chunk.blob().read()).getItemsList();
+        return SolverCodec.parseMessage(ItemChunk.parser(), chunk.blob().read()).getItemsList();
     }
 }

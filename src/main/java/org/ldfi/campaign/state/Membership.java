@@ -1,5 +1,16 @@
 package org.ldfi.campaign.state;
 
+import java.util.Collection;
+import java.util.Collections;
+import org.ldfi.model.InputException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.ldfi.campaign.proto.MembershipRecord;
+import org.ldfi.campaign.proto.MembershipRequest;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.proto.WorkerRecord;
+import org.ldfi.campaign.proto.WorkerState;
+
 /** The logged workers, and how many of them must be live for a verdict. */
 public final class Membership {
     /** Beyond this many records, the oldest of a worker that was evicted or has left is forgotten. */

@@ -1,5 +1,11 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.ProgressSample;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchProgress;
+
 /** Keeps a campaign's progress history small, by sampling at an interval that grows with the elapsed time. */
 final class ProgressSampler {
     private static final long MIN_INTERVAL_MS = 100;

@@ -1,5 +1,18 @@
 package org.ldfi.campaign.state;
 
+import com.google.protobuf.ByteString;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.ExportReply;
+import org.ldfi.campaign.proto.ExportSection;
+import java.util.Iterator;
+import java.util.List;
+import org.ldfi.campaign.proto.ProgressSample;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchProgress;
+import org.ldfi.solver.SolverCodec;
+import java.util.stream.Stream;
+import org.ldfi.solver.Task;
+
 /** Encodes the state of a search for clients. */
 final class SearchViews {
     static final List<ExportSection> SECTIONS = List.of(
@@ -58,7 +71,7 @@ final class SearchViews {
             case EXPORT_SECTION_PROGRESS -> progress.stream().skip(offset).map(ProgressSample::toByteString);
             case EXPORT_SECTION_REQUEST_CLASSES -> search.getRequestClasses().stream()
                     .skip(offset)
-                    .map(requests -> ByteString.copyFrom(requests.toByteArray()));
+                    .map(SolverCodec::encodeBitSet);
             default -> throw new IllegalArgumentException("unknown export section " + section);
         };
     }

@@ -1,5 +1,20 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.campaign.ArchiveStore;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.ldfi.campaign.proto.CampaignRecord;
+import com.google.protobuf.CodedOutputStream;
+import java.util.Collection;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.ldfi.campaign.LogStateMachine;
+import java.io.OutputStream;
+import com.google.protobuf.Parser;
+import org.ldfi.campaign.proto.StateHeader;
+
 /** The records of a state, and references to its immutable chunks, which are read only while it is written. */
 final class StateSnapshot implements LogStateMachine.Snapshot {
     private final BlobPool pool;
@@ -26,8 +41,16 @@ final class StateSnapshot implements LogStateMachine.Snapshot {
     }
 
     static Campaign readCampaign(BlobPool pool, InputStream input) throws IOException {
-        CampaignRecord record = Messages.readDelimited(CampaignRecord.parser(), input);
+        CampaignRecord record = readMessage(CampaignRecord.parser(), input);
         return new Campaign(record, CampaignData.readFrom(pool, input, record.getChunkCountsList()));
+    }
+
+    static <T> T readMessage(Parser<T> parser, InputStream input) throws IOException {
+        T message = parser.parseDelimitedFrom(input);
+        if (message == null) {
+            throw new EOFException("the snapshot ends before its last message");
+        }
+        return message;
     }
 
     @Override

@@ -1,5 +1,14 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.model.InputException;
+import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.proto.SearchOptionsMessage;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.campaign.proto.Submission;
+
 /** Checks campaign definitions, and creates campaigns from them. */
 public final class Submissions {
     private static final int MAX_DEFINITION_BYTES = 64 << 20;

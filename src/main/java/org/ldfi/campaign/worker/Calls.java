@@ -1,5 +1,10 @@
 package org.ldfi.campaign.worker;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.Futures;
+
 /** Applies a timeout to a call, and delivers its outcome on the event loop. */
 final class Calls {
     /** The delay before a failed call is repeated. */

@@ -1,5 +1,20 @@
 package org.ldfi.campaign.worker;
 
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import org.ldfi.campaign.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.ldfi.campaign.proto.LogPosition;
+import java.util.Map;
+import org.ldfi.campaign.proto.ReportReply;
+import org.ldfi.campaign.proto.ReportRequest;
+import java.util.stream.Stream;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.WorkerService;
+
 /** Sends reports in batches while later tasks run, and repeats each until the leader has acknowledged it. */
 final class Reporter {
     /** While a worker has queued tasks, a report waits this long for others to share its request. */

@@ -1,5 +1,19 @@
 package org.ldfi.campaign.worker;
 
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.ldfi.campaign.EventLoop;
+import java.util.concurrent.Executor;
+import org.ldfi.campaign.proto.Lease;
+import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
+import java.util.Queue;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.Task;
+import org.ldfi.campaign.proto.TaskReport;
+
 /** Runs queued tasks on the executor, a fixed number at a time. Only the event loop calls it. */
 final class Slots {
     private final int slotCount;

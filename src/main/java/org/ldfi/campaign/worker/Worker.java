@@ -1,5 +1,27 @@
 package org.ldfi.campaign.worker;
 
+import org.ldfi.campaign.proto.CampaignUpdate;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.EventLoop;
+import java.util.concurrent.Executor;
+import org.ldfi.campaign.proto.HeldCampaign;
+import org.ldfi.campaign.proto.Lease;
+import org.ldfi.campaign.proto.LeaveRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Map;
+import org.ldfi.campaign.proto.PollReply;
+import org.ldfi.campaign.proto.PollRequest;
+import org.ldfi.campaign.TargetProvider;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.WorkerService;
+
 /**
  * A worker. It keeps one poll outstanding, which is both its heartbeat and its request for leases, and holds nothing
  * that the cluster cannot compute again.

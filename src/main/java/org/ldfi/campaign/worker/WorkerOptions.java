@@ -1,5 +1,8 @@
 package org.ldfi.campaign.worker;
 
+import org.ldfi.model.InputException;
+import java.util.Map;
+
 /**
  * The settings of a worker.
  *

@@ -1,5 +1,15 @@
 package org.ldfi.cluster.embedded;
 
+import java.io.Closeable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.ldfi.model.InputException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.nio.file.StandardOpenOption;
+
 /** Exclusive use of a directory. The operating system releases it when the process ends in any way. */
 public final class DirectoryLock implements Closeable {
     /** Closing any channel of a file releases this process's lock on it, so a held file is never opened again. */

@@ -1,5 +1,7 @@
 package org.ldfi.cluster.embedded;
 
+import org.ldfi.solver.SolverCodec;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.Closeable;
@@ -43,7 +45,7 @@ final class LocalLog implements ReplicatedLog, Closeable {
 
     /** Applies the stored entries to {@code stateMachine}, then makes it the leader. */
     void start(LogStateMachine stateMachine) throws IOException {
-        LogFile openFile = LogFile.open(path, payload -> applyGroup(stateMachine, parseGroup(payload)));
+        LogFile openFile = LogFile.open(path, payload -> applyGroup(stateMachine, SolverCodec.parseMessage(EntryGroup.parser(), payload)));
         file = openFile;
         commitAction = () -> commitGroup(openFile, stateMachine);
         stateMachine.startLeading(++term);
@@ -135,14 +137,6 @@ final class LocalLog implements ReplicatedLog, Closeable {
         term = group.getTerm();
         for (ByteString entry : group.getEntriesList()) {
             stateMachine.apply(++lastIndex, term, entry);
-        }
-    }
-
-    private EntryGroup parseGroup(ByteString payload) {
-        try {
-            return EntryGroup.parseFrom(payload);
-        } catch (InvalidProtocolBufferException exception) {
-            throw new UncheckedIOException(path + " has a record that does not parse", exception);
         }
     }
 }

@@ -1,5 +1,15 @@
 package org.ldfi.cluster.embedded;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.TargetProvider;
+import java.util.concurrent.TimeUnit;
+import org.ldfi.campaign.worker.Worker;
+import org.ldfi.campaign.worker.WorkerOptions;
+import org.ldfi.campaign.WorkerService;
+
 /** A started {@link Worker} with its threads. */
 public final class LocalWorker implements AutoCloseable {
     private static final long SHUTDOWN_TIMEOUT_MS = 5_000;

@@ -1,0 +1,228 @@
+package org.ldfi.campaign;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import com.google.protobuf.ByteString;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.CancelRequest;
+import java.util.concurrent.CancellationException;
+import org.ldfi.campaign.proto.ClusterStatus;
+import org.ldfi.campaign.proto.ClusterStatusRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.proto.CountedExperimentMessage;
+import org.ldfi.campaign.proto.DefinitionRequest;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import org.ldfi.campaign.proto.ExportReply;
+import org.ldfi.campaign.proto.ExportRequest;
+import org.ldfi.campaign.proto.ExportSection;
+import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.proto.FailingSetMessage;
+import org.ldfi.solver.Finding;
+import org.ldfi.solver.proto.FindingMessage;
+import org.ldfi.model.InputException;
+import java.util.List;
+import org.ldfi.campaign.proto.ListRequest;
+import org.ldfi.campaign.proto.MembershipRequest;
+import org.ldfi.campaign.proto.ProgressSample;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.campaign.proto.StatusRequest;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.campaign.proto.SubmitRequest;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * A blocking client. Each call is repeated while the cluster has no leader, and throws {@link UnavailableException}
+ * when that has lasted for the timeout, or {@link InputException} for a request that can never succeed.
+ */
+public final class CampaignClient {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+    private static final long CALL_TIMEOUT_MS = 30_000;
+    private static final long RETRY_DELAY_MS = 100;
+
+    private final ClientService service;
+    private final long timeoutMs;
+
+    public CampaignClient(ClientService service) {
+        this(service, DEFAULT_TIMEOUT);
+    }
+
+    public CampaignClient(ClientService service, Duration timeout) {
+        this.service = service;
+        this.timeoutMs = timeout.toMillis();
+    }
+
+    /** Submits a campaign, or returns the one that has its submission key. */
+    public SubmitReply submit(CampaignDefinition definition) {
+        SubmitRequest request =
+                SubmitRequest.newBuilder().setDefinition(definition).build();
+        return call(() -> service.submit(request));
+    }
+
+    /** As {@link #submit}, but an existing campaign gets these budgets, and continues if it ended without an answer. */
+    public SubmitReply submitOrResume(CampaignDefinition definition) {
+        SubmitRequest request = SubmitRequest.newBuilder()
+                .setDefinition(definition)
+                .setResume(true)
+                .build();
+        return call(() -> service.submit(request));
+    }
+
+    public CampaignStatus getStatus(long campaignId) {
+        return getStatus(campaignId, Duration.ZERO);
+    }
+
+    /** Returns the status as soon as the campaign has ended, or after {@code wait}, which is at most 10 s. */
+    public CampaignStatus getStatus(long campaignId, Duration wait) {
+        StatusRequest request = StatusRequest.newBuilder()
+                .setCampaignId(campaignId)
+                .setWaitMs(Math.min(wait.toMillis(), CALL_TIMEOUT_MS / 3))
+                .build();
+        return call(() -> service.getStatus(request));
+    }
+
+    /** Waits until the campaign has ended, passing each status to {@code listener} at {@code interval}. */
+    public CampaignStatus awaitEnd(long campaignId, Duration interval, Consumer<CampaignStatus> listener) {
+        while (true) {
+            CampaignStatus status = getStatus(campaignId, interval);
+            listener.accept(status);
+            if (hasEnded(status)) {
+                return status;
+            }
+        }
+    }
+
+    public static boolean hasEnded(CampaignStatus status) {
+        return status.getSummary().getStopReason() != StopReason.STOP_REASON_NONE;
+    }
+
+    public static List<Finding> decodeFindings(CampaignStatus status) {
+        return status.getFindingsList().stream()
+                .map(item -> SolverCodec.decodeFinding(SolverCodec.parseMessage(FindingMessage.parser(), item)))
+                .toList();
+    }
+
+    public CampaignDefinition getDefinition(long campaignId) {
+        return call(() -> service.getDefinition(
+                DefinitionRequest.newBuilder().setCampaignId(campaignId).build()));
+    }
+
+    public CampaignStatus cancel(long campaignId) {
+        return call(() -> service.cancel(
+                CancelRequest.newBuilder().setCampaignId(campaignId).build()));
+    }
+
+    public List<CampaignSummary> listCampaigns() {
+        return call(() -> service.listCampaigns(ListRequest.getDefaultInstance()))
+                .getCampaignsList();
+    }
+
+    public ClusterStatus getClusterStatus() {
+        return call(() -> service.getClusterStatus(ClusterStatusRequest.getDefaultInstance()));
+    }
+
+    public ClusterStatus changeMembership(MembershipRequest request) {
+        return call(() -> service.changeMembership(request));
+    }
+
+    /** Passes each counted experiment to {@code consumer}, in the order of the log. */
+    public void exportExperiments(long campaignId, Consumer<CountedExperiment> consumer) {
+        exportSection(
+                campaignId,
+                ExportSection.EXPORT_SECTION_EXPERIMENTS,
+                item -> consumer.accept(SolverCodec.decodeCountedExperiment(
+                        SolverCodec.parseMessage(CountedExperimentMessage.parser(), item))));
+    }
+
+    /** Passes each minimal failing set to {@code consumer}, in the order of the lines that are printed. */
+    public void exportFailingSets(long campaignId, Consumer<FailingSet> consumer) {
+        exportSection(
+                campaignId,
+                ExportSection.EXPORT_SECTION_FAILING_SETS,
+                item -> consumer.accept(
+                        SolverCodec.decodeFailingSet(SolverCodec.parseMessage(FailingSetMessage.parser(), item))));
+    }
+
+    public void exportLineageDeltas(long campaignId, Consumer<ByteString> consumer) {
+        exportSection(campaignId, ExportSection.EXPORT_SECTION_LINEAGE_DELTAS, consumer);
+    }
+
+    public List<ProgressSample> exportProgress(long campaignId) {
+        List<ProgressSample> samples = new ArrayList<>();
+        exportSection(
+                campaignId,
+                ExportSection.EXPORT_SECTION_PROGRESS,
+                item -> samples.add(SolverCodec.parseMessage(ProgressSample.parser(), item)));
+        return samples;
+    }
+
+    /** Returns the classes of equivalent requests, as indexes into the campaign's requests. */
+    public List<BitSet> exportRequestClasses(long campaignId) {
+        List<BitSet> classes = new ArrayList<>();
+        exportSection(
+                campaignId,
+                ExportSection.EXPORT_SECTION_REQUEST_CLASSES,
+                item -> classes.add(SolverCodec.decodeBitSet(item)));
+        return classes;
+    }
+
+    private void exportSection(long campaignId, ExportSection section, Consumer<ByteString> consumer) {
+        ExportRequest.Builder request =
+                ExportRequest.newBuilder().setCampaignId(campaignId).setSection(section);
+        ExportReply previous = null;
+        while (previous == null || !previous.getLast()) {
+            ExportReply reply = call(() -> service.export(request.build()));
+            if (previous != null && reply.getRevision() != previous.getRevision()) {
+                throw new UnavailableException("campaign " + campaignId + " was resumed during its export");
+            }
+            reply.getItemsList().forEach(consumer);
+            request.setOffset(request.getOffset() + reply.getItemsCount());
+            previous = reply;
+        }
+    }
+
+    private <T> T call(Supplier<CompletableFuture<T>> method) {
+        // This future is the clock: it completes when the timeout has passed.
+        CompletableFuture<Boolean> deadline =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS);
+        try {
+            while (true) {
+                try {
+                    return awaitReply(method.get());
+                } catch (UnavailableException exception) {
+                    if (deadline.isDone()) {
+                        throw exception;
+                    }
+                    Thread.sleep(RETRY_DELAY_MS);
+                }
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("interrupted while waiting for the coordinator");
+        } finally {
+            deadline.cancel(false);
+        }
+    }
+
+    private <T> T awaitReply(CompletableFuture<T> future) throws InterruptedException {
+        long waitMs = Math.min(timeoutMs, CALL_TIMEOUT_MS) + CALL_TIMEOUT_MS / 3;
+        try {
+            return future.get(waitMs, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException exception) {
+            throw new UnavailableException("no coordinator answered within " + waitMs + " ms", exception);
+        } catch (ExecutionException exception) {
+            throw Futures.unwrapFailure(exception) instanceof RuntimeException cause
+                    ? cause
+                    : new IllegalStateException(exception);
+        } finally {
+            future.cancel(false);
+        }
+    }
+}

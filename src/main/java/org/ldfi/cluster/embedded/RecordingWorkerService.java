@@ -1,0 +1,163 @@
+package org.ldfi.cluster.embedded;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignUpdate;
+import java.io.Closeable;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.model.Experiment;
+import java.nio.file.Files;
+import org.ldfi.campaign.Futures;
+import java.io.IOException;
+import tools.jackson.databind.json.JsonMapper;
+import org.ldfi.model.Judgement;
+import org.ldfi.campaign.proto.LeaveReply;
+import org.ldfi.campaign.proto.LeaveRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import org.ldfi.campaign.proto.PollReply;
+import org.ldfi.campaign.proto.PollRequest;
+import org.ldfi.campaign.proto.ReportReply;
+import org.ldfi.campaign.proto.ReportRequest;
+import org.ldfi.solver.SolverCodec;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.StandardOpenOption;
+import org.ldfi.solver.proto.TaskMessage;
+import org.ldfi.campaign.proto.TaskReport;
+import java.io.UncheckedIOException;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.WorkerService;
+
+/**
+ * Appends what a worker reports and what is acknowledged to a JSON Lines file, from which a checker can judge a run.
+ * docs/guarantees.md describes the lines. Each call's lines reach the operating system in one write, before the request
+ * is sent or the reply is passed on, so they survive a kill of the process.
+ */
+public final class RecordingWorkerService implements WorkerService, Closeable {
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_TASK_COUNT = 20_000;
+
+    private final WorkerService delegate;
+    private final OutputStream output;
+    /** The most recently leased tasks, by campaign and task id. A worker holds far fewer than this at once. */
+    private final Map<List<Long>, TaskMessage> tasksByKey = Collections.synchronizedMap(new LinkedHashMap<>(16, 0.75f, true) {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<List<Long>, TaskMessage> eldest) {
+            return super.size() > MAX_TASK_COUNT;
+        }
+    });
+
+    private final AtomicLong requestCount = new AtomicLong();
+
+    public RecordingWorkerService(WorkerService delegate, Path historyFile) throws IOException {
+        this.delegate = delegate;
+        this.output = Files.newOutputStream(historyFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    @Override
+    public CompletableFuture<PollReply> poll(PollRequest request) {
+        return observeCall(delegate.poll(request), reply -> {
+            for (CampaignUpdate update : reply.getCampaignsList()) {
+                update.getLeasesList()
+                        .forEach(lease -> tasksByKey.put(
+                                List.of(update.getCampaignId(), lease.getTask().getId()), lease.getTask()));
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<ReportReply> report(ReportRequest request) {
+        long requestId = requestCount.incrementAndGet();
+        List<ObjectNode> lines = request.getReportsList().stream()
+                .map(report -> describeReport(request.getWorker(), requestId, report))
+                .toList();
+        writeLines("sent", lines);
+        return observeCall(delegate.report(request), reply -> {
+            for (int index = 0; index < lines.size(); index++) {
+                lines.get(index).put("disposition", toLabel(reply.getDispositions(index), "DISPOSITION_"));
+            }
+            writeLines("acknowledged", lines);
+        });
+    }
+
+    @Override
+    public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
+        return delegate.getDefinition(request);
+    }
+
+    @Override
+    public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
+        return delegate.leave(request);
+    }
+
+    @Override
+    public void close() throws IOException {
+        output.close();
+    }
+
+    /** Passes the reply to {@code observer} first, and a cancellation back to {@code call}. */
+    private static <T> CompletableFuture<T> observeCall(CompletableFuture<T> call, Consumer<T> observer) {
+        CompletableFuture<T> observed = call.thenApply(reply -> {
+            observer.accept(reply);
+            return reply;
+        });
+        Futures.observe(observed, (reply, failure) -> call.cancel(false));
+        return observed;
+    }
+
+    private ObjectNode describeReport(WorkerIdentity worker, long requestId, TaskReport report) {
+        ObjectNode line = JsonMapper.shared()
+                .createObjectNode()
+                .put("format_version", FORMAT_VERSION)
+                .put("worker", worker.getWorkerId())
+                .put("incarnation", Long.toHexString(worker.getIncarnation()))
+                .put("request_id", requestId)
+                .put("campaign_id", report.getCampaignId())
+                .put("task_id", report.getTaskId());
+        TaskMessage task = tasksByKey.getOrDefault(
+                List.of(report.getCampaignId(), report.getTaskId()), TaskMessage.getDefaultInstance());
+        line.put("kind", task.hasJob() ? "solver-job" : "experiment");
+        if (task.hasRun()) {
+            Experiment experiment = SolverCodec.decodeExperiment(task.getRun().getExperiment());
+            line.put("purpose", toLabel(task.getRun().getPurpose(), "PURPOSE_")).put("seed", experiment.seed());
+            experiment.request().attributes().forEach(line.putObject("request")::put);
+            experiment.faults().getIds().forEach(line.putArray("faults")::add);
+        }
+        if (report.hasFailure()) {
+            line.put("failure", toLabel(report.getFailure().getKind(), "FAILURE_KIND_"))
+                    .put("message", report.getFailure().getMessage());
+        } else if (report.getResult().hasRan()) {
+            Judgement judgement =
+                    SolverCodec.decodeJudgement(report.getResult().getRan().getJudgement());
+            line.put("outcome", judgement.outcome().getLabel())
+                    .put("reason", judgement.reason())
+                    .put("evidence_digest", String.format("%016x", judgement.evidenceDigest()));
+        }
+        return line;
+    }
+
+    private synchronized void writeLines(String event, List<ObjectNode> lines) {
+        long timeMs = System.currentTimeMillis();
+        String text = lines.stream()
+                .map(line -> line.put("event", event).put("time_ms", timeMs) + "\n")
+                .collect(Collectors.joining());
+        try {
+            output.write(text.getBytes(StandardCharsets.UTF_8));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot append to the history file", exception);
+        }
+    }
+
+    private static String toLabel(Enum<?> value, String prefix) {
+        return value.name().substring(prefix.length()).toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

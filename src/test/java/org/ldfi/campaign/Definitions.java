@@ -1,0 +1,35 @@
+package org.ldfi.campaign;
+
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.model.FaultFilter;
+import java.util.List;
+import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.model.Request;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+
+/** Campaign definitions for tests. */
+public final class Definitions {
+    private Definitions() {}
+
+    public static CampaignDefinition.Builder createDefinition(
+            String key, int maxFaults, List<Request> requests, SearchOptions.Mode mode) {
+        SearchOptions options = new SearchOptions(
+                maxFaults,
+                maxFaults,
+                List.of(1L),
+                requests,
+                FaultFilter.DEFAULT,
+                mode,
+                SearchOptions.Packing.AUTO,
+                1,
+                10,
+                List.of(),
+                List.of(),
+                4);
+        return CampaignDefinition.newBuilder()
+                .setSubmissionKey(key)
+                .setTarget(PinnedTarget.newBuilder().setName(key))
+                .setSearchOptions(SolverCodec.encodeOptions(options));
+    }
+}
