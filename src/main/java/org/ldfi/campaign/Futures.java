@@ -1,9 +1,9 @@
 package org.ldfi.campaign;
 
-import java.util.function.BiConsumer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Helpers for asynchronous calls and their exceptions. */

@@ -133,7 +133,7 @@ final class CampaignOptions {
     /** Returns a definition that still needs its target and submission key. */
     CampaignDefinition.Builder toDefinition(SearchOptions searchOptions) {
         return CampaignDefinition.newBuilder()
-                .setSearchOptions(SolverCodec.encodeOptions(searchOptions).toByteString())
+                .setSearchOptions(SolverCodec.encodeOptions(searchOptions))
                 .setMaxExperiments(getMaxExperiments())
                 .setMaxDurationMs(getMaxDurationMs())
                 .setExperimentDelayMs(experimentDelay.toMillis());

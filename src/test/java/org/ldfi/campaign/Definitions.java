@@ -1,9 +1,9 @@
 package org.ldfi.campaign;
 
-import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.model.FaultFilter;
 import java.util.List;
+import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.model.FaultFilter;
 import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;

@@ -1,20 +1,20 @@
 package org.ldfi.campaign.scheduler;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import org.ldfi.campaign.state.Campaign;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import org.ldfi.solver.Search;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.state.Campaign;
+import org.ldfi.solver.Search;
 import org.ldfi.solver.Task;
 import org.ldfi.solver.TaskListener;
-import java.util.TreeSet;
 
 /** The open tasks of one running campaign, their measured cost, and the campaign's use of the workers. */
 final class CampaignQueue implements TaskListener {
@@ -53,8 +53,8 @@ final class CampaignQueue implements TaskListener {
     CampaignQueue(Campaign campaign, boolean isInherited) {
         this.campaign = campaign;
         this.search = campaign.getSearch();
-        this.experimentCost =
-                new CostEstimate(Math.max(INITIAL_COST_US, campaign.getDefinition().getExperimentDelayMs() * 1000));
+        this.experimentCost = new CostEstimate(
+                Math.max(INITIAL_COST_US, campaign.getDefinition().getExperimentDelayMs() * 1000));
         search.setTaskListener(this);
         if (isInherited) {
             inheritedEntries.addAll(readyEntries);

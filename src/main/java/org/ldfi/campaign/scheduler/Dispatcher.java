@@ -2,20 +2,20 @@ package org.ldfi.campaign.scheduler;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.ldfi.campaign.proto.AttemptFailure;
-import org.ldfi.campaign.state.Campaign;
 import java.util.Collection;
-import org.ldfi.campaign.state.FailedAttempts;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Queue;
-import org.ldfi.solver.Search;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.AttemptFailure;
+import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.state.FailedAttempts;
+import org.ldfi.solver.Search;
 
 /**
  * Chooses which worker gets which task. Campaigns share the workers by start-time fair queueing on worker time. Idle

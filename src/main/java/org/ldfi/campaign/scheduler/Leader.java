@@ -1,25 +1,26 @@
 package org.ldfi.campaign.scheduler;
 
+import com.google.protobuf.Message;
 import java.util.ArrayList;
-import org.ldfi.campaign.state.Campaign;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.ldfi.campaign.NotLeaderException;
+import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.Command;
-import java.util.concurrent.CompletableFuture;
 import org.ldfi.campaign.proto.DefinitionRequest;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportRequest;
 import org.ldfi.campaign.proto.LeaderStart;
 import org.ldfi.campaign.proto.LeaveReply;
 import org.ldfi.campaign.proto.LeaveRequest;
-import java.util.List;
 import org.ldfi.campaign.proto.ListReply;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.MembershipRequest;
-import com.google.protobuf.Message;
-import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.ReportReply;
@@ -28,11 +29,10 @@ import org.ldfi.campaign.proto.StatusRequest;
 import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Submission;
-import org.ldfi.campaign.state.Submissions;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
-import java.util.function.Supplier;
-import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.state.Submissions;
 
 /** A coordinator in the leader role. It takes calls once its first entry has been applied. */
 final class Leader {
@@ -99,7 +99,8 @@ final class Leader {
     CompletableFuture<SubmitReply> submit(SubmitRequest request) {
         proposer.checkBacklog();
         Submissions.validateDefinition(request.getDefinition());
-        Submission.Builder submission = Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
+        Submission.Builder submission =
+                Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
         return proposer.propose(Command.newBuilder().setSubmission(submission)).thenApply(SubmitReply.class::cast);
     }
 

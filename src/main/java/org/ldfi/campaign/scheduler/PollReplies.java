@@ -1,13 +1,13 @@
 package org.ldfi.campaign.scheduler;
 
 import com.google.protobuf.ByteString;
-import org.ldfi.campaign.proto.CampaignUpdate;
-import java.util.function.Function;
-import org.ldfi.campaign.proto.HeldCampaign;
-import org.ldfi.campaign.proto.Lease;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.ldfi.campaign.proto.CampaignUpdate;
+import org.ldfi.campaign.proto.HeldCampaign;
+import org.ldfi.campaign.proto.Lease;
 import org.ldfi.solver.SolverCodec;
 
 /** Decides what a worker is sent besides its leases: lineage deltas, revocations and the ends of campaigns. */
@@ -30,7 +30,8 @@ final class PollReplies {
                 return true;
             }
         }
-        return isPreloading() && session.poll.getCampaignsCount() < dispatcher.getQueues().size();
+        return isPreloading()
+                && session.poll.getCampaignsCount() < dispatcher.getQueues().size();
     }
 
     boolean hasNewDeltas(Session session) {
@@ -72,7 +73,9 @@ final class PollReplies {
         session.grantedEntries.clear();
         for (Session.HeldLease lease : session.getLeases()) {
             if (lease.entry().closed) {
-                getUpdate.apply(lease.entry().queue).addRevokedTaskIds(lease.entry().task.id());
+                getUpdate
+                        .apply(lease.entry().queue)
+                        .addRevokedTaskIds(lease.entry().task.id());
             }
         }
         return updates.values().stream().map(this::completeUpdate).toList();

@@ -1,22 +1,22 @@
 package org.ldfi.campaign.scheduler;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import com.google.protobuf.ByteString;
-import org.ldfi.campaign.state.CampaignStateMachine;
-import org.ldfi.campaign.proto.Command;
-import java.util.concurrent.CompletableFuture;
-import org.ldfi.campaign.proto.EntryChunk;
-import org.ldfi.model.InputException;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.ldfi.campaign.proto.LogEntry;
-import com.google.protobuf.Message;
-import org.ldfi.campaign.NotLeaderException;
 import java.util.Queue;
-import org.ldfi.campaign.proto.Rejection;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.EntryChunk;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.proto.Rejection;
+import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.model.InputException;
 
 /**
  * Turns commands into log entries. An idle log gets a command at once; under load, the commands that arrive while
@@ -117,9 +117,11 @@ final class Proposer {
                 .map(term.log::append)
                 .toArray(CompletableFuture<?>[]::new);
         // After a success the entry has been applied, so it is still pending only if the state machine ignored it.
-        term.executeAfter(CompletableFuture.allOf(appends), failure -> removeEntry(sequence)
-                .forEach(proposal ->
-                        proposal.outcome().completeExceptionally(failure != null ? failure : new NotLeaderException())));
+        term.executeAfter(
+                CompletableFuture.allOf(appends),
+                failure -> removeEntry(sequence)
+                        .forEach(proposal -> proposal.outcome()
+                                .completeExceptionally(failure != null ? failure : new NotLeaderException())));
     }
 
     private static List<ByteString> splitEntry(LogEntry header, ByteString entry) {

@@ -1,33 +1,33 @@
 package org.ldfi.campaign.scheduler;
 
-import java.util.ArrayList;
-import org.ldfi.campaign.proto.Blocker;
-import org.ldfi.campaign.state.Campaign;
-import org.ldfi.campaign.proto.CampaignStatus;
-import org.ldfi.campaign.proto.Command;
-import java.util.concurrent.CompletableFuture;
-import org.ldfi.campaign.proto.Disposition;
-import org.ldfi.campaign.proto.FailureKind;
-import org.ldfi.campaign.proto.HeldCampaign;
-import org.ldfi.model.InputException;
-import org.ldfi.campaign.proto.LeaveReply;
-import java.util.List;
-import org.ldfi.campaign.proto.LogPosition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import org.ldfi.campaign.state.Membership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.proto.HeldCampaign;
+import org.ldfi.campaign.proto.LeaveReply;
+import org.ldfi.campaign.proto.LogPosition;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
-import java.util.function.Predicate;
 import org.ldfi.campaign.proto.ReportReply;
 import org.ldfi.campaign.proto.ReportRequest;
 import org.ldfi.campaign.proto.TaskReport;
-import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.proto.WorkerRecord;
 import org.ldfi.campaign.proto.WorkerState;
+import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.state.Membership;
+import org.ldfi.model.InputException;
 
 /** Serves the workers during one term: polls, leases and reports. */
 final class Scheduler {
@@ -304,9 +304,8 @@ final class Scheduler {
         session.lastActivityMs = term.getTimeMs();
         reply.complete(PollReply.newBuilder()
                 .addAllCampaigns(replies.buildUpdates(session))
-                .setBarrierSequence(gate.getSequence())
-                .setPosition(
-                        LogPosition.newBuilder().setLeaderNonce(term.nonce).setIndex(term.state.getAppliedIndex()))
+                .setBarrier(gate.getToken())
+                .setPosition(LogPosition.newBuilder().setLeaderNonce(term.nonce).setIndex(term.state.getAppliedIndex()))
                 .build());
     }
 }

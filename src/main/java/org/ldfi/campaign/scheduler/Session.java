@@ -2,15 +2,15 @@ package org.ldfi.campaign.scheduler;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
-import java.util.function.Predicate;
 import org.ldfi.campaign.proto.WorkerIdentity;
 
 /** What the leader knows about one start of one worker: its outstanding poll and its leases. */
@@ -26,6 +26,7 @@ final class Session {
     final List<TaskEntry> grantedEntries = new ArrayList<>();
 
     PollRequest poll = PollRequest.getDefaultInstance();
+
     @Nullable
     CompletableFuture<PollReply> reply;
     /** When the last poll arrived or was answered. */

@@ -1,25 +1,25 @@
 package org.ldfi.campaign.scheduler;
 
 import java.util.ArrayList;
-import org.ldfi.campaign.proto.Blocker;
-import org.ldfi.campaign.proto.ClusterStatus;
 import java.util.Collection;
-import org.ldfi.campaign.proto.Command;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.ldfi.campaign.state.Membership;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.campaign.proto.ClusterStatus;
+import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.proto.WorkerRecord;
 import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.proto.WorkerStatus;
+import org.ldfi.campaign.state.Membership;
 
 /** Tracks which workers are live, and keeps the logged membership in step with that. */
 final class SessionTable {
@@ -82,7 +82,9 @@ final class SessionTable {
     void expireSessions() {
         long nowMs = term.getTimeMs();
         for (Session session : sessions.values()) {
-            if (session.live && !session.isWaiting() && getSilenceMs(session, nowMs) > term.options.silenceTimeoutMs()) {
+            if (session.live
+                    && !session.isWaiting()
+                    && getSilenceMs(session, nowMs) > term.options.silenceTimeoutMs()) {
                 suspendSession(session);
             }
         }
@@ -128,8 +130,8 @@ final class SessionTable {
             blockers.add(Blocker.newBuilder()
                     .setReason("silent workers have not been evicted yet (" + silentIds.size() + "): " + names
                             + (silentIds.size() > MAX_LISTED_WORKER_COUNT ? ", ..." : ""))
-                    .setRemedy("wait until they answer or are evicted, after "
-                            + term.options.evictionTimeoutMs() / 1000 + " s of silence")
+                    .setRemedy("wait until they answer or are evicted, after " + term.options.evictionTimeoutMs() / 1000
+                            + " s of silence")
                     .build());
         }
         Membership membership = term.state.getMembership();

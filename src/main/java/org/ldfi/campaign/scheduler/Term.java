@@ -1,12 +1,12 @@
 package org.ldfi.campaign.scheduler;
 
-import org.ldfi.campaign.state.CampaignStateMachine;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.Futures;
-import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.ReplicatedLog;
+import org.ldfi.campaign.state.CampaignStateMachine;
 
 /** One leadership, and what its components share. Actions that it runs hold the lock, and stop when it ends. */
 final class Term {
@@ -57,9 +57,7 @@ final class Term {
 
     /** Calls {@code callback} with the exception of {@code future}, or with null after a success. */
     void executeAfter(CompletableFuture<?> future, Consumer<@Nullable Throwable> callback) {
-        Futures.observe(
-                future,
-                (value, failure) -> execute(() -> callback.accept(failure)));
+        Futures.observe(future, (value, failure) -> execute(() -> callback.accept(failure)));
     }
 
     void endTerm() {

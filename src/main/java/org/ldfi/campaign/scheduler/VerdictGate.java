@@ -1,19 +1,20 @@
 package org.ldfi.campaign.scheduler;
 
 import java.util.ArrayList;
-import org.ldfi.campaign.proto.Blocker;
-import org.ldfi.campaign.state.Campaign;
-import java.util.stream.Collectors;
-import org.ldfi.campaign.proto.Command;
 import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.ldfi.campaign.proto.PollRequest;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.BarrierToken;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.state.Campaign;
 
 /**
  * Proposes verdicts, and the end of campaigns whose budget is spent.
@@ -57,9 +58,12 @@ final class VerdictGate {
         this.answerAllPolls = answerAllPolls;
     }
 
-    /** Returns the number that workers must echo. */
-    long getSequence() {
-        return lastSequence;
+    /** Returns what workers must echo. */
+    BarrierToken getToken() {
+        return BarrierToken.newBuilder()
+                .setLeaderNonce(term.nonce)
+                .setSequence(lastSequence)
+                .build();
     }
 
     /** Records a worker's answer, and returns whether the worker has yet to be sent the current barrier. */
@@ -67,7 +71,7 @@ final class VerdictGate {
         if (barrier == null) {
             return false;
         }
-        if (poll.getPosition().getLeaderNonce() != term.nonce || poll.getBarrierSequence() != lastSequence) {
+        if (!poll.getBarrier().equals(getToken())) {
             return true;
         }
         barrier.unansweredWorkerIds.remove(poll.getWorker().getWorkerId());
@@ -104,8 +108,9 @@ final class VerdictGate {
             // A healthy cluster first publishes what the budget has paid for.
             if (spentBudget != StopReason.STOP_REASON_NONE
                     && (!hasConclusion || !findBlockers(campaign).isEmpty())) {
-                StopProposal.Builder stop =
-                        StopProposal.newBuilder().setCampaignId(campaign.getId()).setReason(spentBudget);
+                StopProposal.Builder stop = StopProposal.newBuilder()
+                        .setCampaignId(campaign.getId())
+                        .setReason(spentBudget);
                 proposeConclusion(campaign.getId(), Command.newBuilder().setStop(stop));
             } else if (hasConclusion) {
                 concluded.add(campaign);
@@ -131,7 +136,9 @@ final class VerdictGate {
                                 .setMembershipVersion(term.state.getMembership().getVersion())
                                 .build())
                         .toList(),
-                sessions.streamMembers().map(WorkerIdentity::getWorkerId).collect(Collectors.toCollection(HashSet::new)),
+                sessions.streamMembers()
+                        .map(WorkerIdentity::getWorkerId)
+                        .collect(Collectors.toCollection(HashSet::new)),
                 nowMs + term.options.barrierTimeoutMs());
         barrier = started;
         lastSequence++;

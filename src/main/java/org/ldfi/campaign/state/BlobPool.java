@@ -1,9 +1,9 @@
 package org.ldfi.campaign.state;
 
-import org.ldfi.campaign.ArchiveStore;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import org.ldfi.campaign.ArchiveStore;
 
 /** Stores blobs, and defers their deletion while a snapshot may read them. It is thread-safe. */
 final class BlobPool {

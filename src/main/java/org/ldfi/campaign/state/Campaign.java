@@ -1,7 +1,11 @@
 package org.ldfi.campaign.state;
 
-import org.ldfi.campaign.proto.AttemptFailure;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.proto.AttemptFailure;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -10,22 +14,18 @@ import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.FailureKind;
-import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.Verdict;
+import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.model.InputException;
-import org.ldfi.solver.proto.JudgementMessage;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
-import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.solver.Task;
-import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.solver.TaskResult;
+import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.TaskResultMessage;
-import org.ldfi.campaign.proto.Verdict;
-import org.ldfi.campaign.proto.VerdictProposal;
 
 /**
  * The logged facts of one campaign. While it runs, it has a {@link Search}; when it ends, the search's results move to
@@ -151,8 +151,7 @@ public final class Campaign {
         boolean isFirst = !countedTaskIds.get((int) result.getTaskId());
         countResult(result, elapsedUs, step);
         if (search.getStatus() == Search.Status.NONDETERMINISTIC) {
-            endCampaign(
-                    StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
+            endCampaign(StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
             return isFirst ? Disposition.DISPOSITION_COUNTED : Disposition.DISPOSITION_CONFLICT;
         }
         if (ProgressSampler.isDue(record, getElapsedMs(step.timeMs()))) {
@@ -180,7 +179,8 @@ public final class Campaign {
             String subject = task instanceof Task.Run ? "experiment task " : "solver job ";
             endCampaign(
                     StopReason.STOP_REASON_INTERNAL_ERROR,
-                    subject + taskId + " failed " + failedAttempts.getFailures(taskId).size() + " times, last on "
+                    subject + taskId + " failed "
+                            + failedAttempts.getFailures(taskId).size() + " times, last on "
                             + failure.getWorker().getWorkerId() + ": " + failure.getMessage(),
                     step);
         }
@@ -215,15 +215,14 @@ public final class Campaign {
 
     /** Replaces the budgets, and continues the campaign if it ended without an answer and can now make progress. */
     void resumeCampaign(CampaignDefinition definition, Step step) {
-        boolean canContinue =
-                switch (summary.getStopReason()) {
-                    case STOP_REASON_COMPLETE, STOP_REASON_NONDETERMINISTIC -> false;
-                    case STOP_REASON_MAX_EXPERIMENTS -> CampaignData.toLimit(definition.getMaxExperiments())
-                            > record.getMaxExperiments();
-                    case STOP_REASON_MAX_DURATION -> CampaignData.toLimit(definition.getMaxDurationMs())
-                            > summary.getElapsedMs();
-                    default -> true;
-                };
+        boolean canContinue = switch (summary.getStopReason()) {
+            case STOP_REASON_COMPLETE, STOP_REASON_NONDETERMINISTIC -> false;
+            case STOP_REASON_MAX_EXPERIMENTS ->
+                CampaignData.toLimit(definition.getMaxExperiments()) > record.getMaxExperiments();
+            case STOP_REASON_MAX_DURATION ->
+                CampaignData.toLimit(definition.getMaxDurationMs()) > summary.getElapsedMs();
+            default -> true;
+        };
         if (!canContinue) {
             return;
         }

@@ -1,17 +1,17 @@
 package org.ldfi.campaign.state;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.HistoryItem;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
-import java.util.stream.Stream;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 /** The bulk data of one campaign: its definition, the results that rebuild its search, and its final export. */

@@ -1,27 +1,27 @@
 package org.ldfi.campaign.state;
 
-import org.ldfi.campaign.ArchiveStore;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
-import org.ldfi.campaign.proto.CampaignDefinition;
 import java.util.Collection;
 import java.util.Collections;
-import org.ldfi.campaign.proto.Command;
 import java.util.Comparator;
-import org.ldfi.campaign.proto.Disposition;
-import com.google.protobuf.Empty;
-import java.io.IOException;
-import org.ldfi.model.InputException;
-import java.io.InputStream;
-import org.ldfi.campaign.proto.LeaderStart;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.ArchiveStore;
+import org.ldfi.campaign.LogStateMachine;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.LeaderStart;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.LogPosition;
-import org.ldfi.campaign.LogStateMachine;
-import java.util.Map;
 import org.ldfi.campaign.proto.MembershipRecord;
-import com.google.protobuf.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import org.ldfi.campaign.proto.Rejection;
 import org.ldfi.campaign.proto.ReportReply;
 import org.ldfi.campaign.proto.Retention;
@@ -29,9 +29,9 @@ import org.ldfi.campaign.proto.StateHeader;
 import org.ldfi.campaign.proto.Submission;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.TaskReport;
-import org.ldfi.solver.proto.TaskResultMessage;
-import java.util.TreeMap;
 import org.ldfi.campaign.proto.VerdictProposal;
+import org.ldfi.model.InputException;
+import org.ldfi.solver.proto.TaskResultMessage;
 
 /** Applies log entries. Every command is idempotent, and is checked against logged facts alone. */
 public final class CampaignStateMachine {
@@ -170,7 +170,9 @@ public final class CampaignStateMachine {
         switch (command.getKindCase()) {
             case REPORTS -> {
                 ReportReply.Builder reply = ReportReply.newBuilder();
-                command.getReports().getReportsList().forEach(report -> reply.addDispositions(applyReport(report, step)));
+                command.getReports()
+                        .getReportsList()
+                        .forEach(report -> reply.addDispositions(applyReport(report, step)));
                 return reply.build();
             }
             case SUBMISSION -> {
@@ -178,8 +180,9 @@ public final class CampaignStateMachine {
             }
             case LEADER_START -> applyLeaderStart(command.getLeaderStart(), leaderNonce);
             case VERDICT -> applyVerdict(command.getVerdict(), step);
-            case STOP -> getCampaign(command.getStop().getCampaignId())
-                    .applyStop(command.getStop().getReason(), step);
+            case STOP ->
+                getCampaign(command.getStop().getCampaignId())
+                        .applyStop(command.getStop().getReason(), step);
             case WORKER_CHANGE -> membership.applyWorkerChange(command.getWorkerChange());
             case MEMBERSHIP_CHANGE -> membership.applyRequest(command.getMembershipChange());
             case KIND_NOT_SET -> {}

@@ -1,13 +1,13 @@
 package org.ldfi.campaign.state;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
-import org.ldfi.campaign.proto.LogEntry;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.ldfi.solver.SolverCodec;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.solver.SolverCodec;
 
 /** Joins the chunks of large entries, which may be committed in any order, more than once, or only in part. */
 final class EntryAssembler {

@@ -1,12 +1,12 @@
 package org.ldfi.campaign.state;
 
-import java.util.ArrayList;
-import org.ldfi.campaign.proto.AttemptFailure;
-import org.ldfi.campaign.proto.FailureKind;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import org.ldfi.campaign.proto.AttemptFailure;
+import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
 
 /** The logged failures of a campaign's open tasks, and the rules for when they have repeated often enough. */

@@ -1,17 +1,17 @@
 package org.ldfi.campaign.state;
 
-import org.ldfi.campaign.ArchiveStore;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import org.ldfi.campaign.proto.ExportReply;
 import java.io.IOException;
 import java.io.InputStream;
-import org.ldfi.campaign.proto.ItemChunk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.ldfi.solver.SolverCodec;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.ldfi.campaign.ArchiveStore;
+import org.ldfi.campaign.proto.ExportReply;
+import org.ldfi.campaign.proto.ItemChunk;
+import org.ldfi.solver.SolverCodec;
 
 /** An append-only list of encoded items, of which only the last, incomplete chunk is on the heap. */
 final class ItemList {

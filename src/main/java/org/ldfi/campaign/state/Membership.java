@@ -2,7 +2,6 @@ package org.ldfi.campaign.state;
 
 import java.util.Collection;
 import java.util.Collections;
-import org.ldfi.model.InputException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.ldfi.campaign.proto.MembershipRecord;
@@ -10,6 +9,7 @@ import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.proto.WorkerRecord;
 import org.ldfi.campaign.proto.WorkerState;
+import org.ldfi.model.InputException;
 
 /** The logged workers, and how many of them must be live for a verdict. */
 public final class Membership {

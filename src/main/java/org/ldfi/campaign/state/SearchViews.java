@@ -1,16 +1,16 @@
 package org.ldfi.campaign.state;
 
 import com.google.protobuf.ByteString;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
-import java.util.Iterator;
-import java.util.List;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchProgress;
 import org.ldfi.solver.SolverCodec;
-import java.util.stream.Stream;
 import org.ldfi.solver.Task;
 
 /** Encodes the state of a search for clients. */
@@ -60,18 +60,20 @@ final class SearchViews {
             Search search, List<ProgressSample> progress, ExportSection section, long offset) {
         int lineageVersion = search.getLineageVersion();
         return switch (section) {
-            case EXPORT_SECTION_EXPERIMENTS -> search.streamExperiments((int) Math.min(offset, Integer.MAX_VALUE))
-                    .map(experiment -> SolverCodec.encodeCountedExperiment(experiment).toByteString());
-            case EXPORT_SECTION_LINEAGE_DELTAS -> search.getDeltas((int) Math.min(offset, lineageVersion), lineageVersion)
-                    .stream();
-            case EXPORT_SECTION_FAILING_SETS -> search.streamFailingSets()
-                    .skip(offset)
-                    .map(set -> SolverCodec.encodeFailingSet(set).toByteString());
+            case EXPORT_SECTION_EXPERIMENTS ->
+                search.streamExperiments((int) Math.min(offset, Integer.MAX_VALUE))
+                        .map(experiment ->
+                                SolverCodec.encodeCountedExperiment(experiment).toByteString());
+            case EXPORT_SECTION_LINEAGE_DELTAS ->
+                search.getDeltas((int) Math.min(offset, lineageVersion), lineageVersion).stream();
+            case EXPORT_SECTION_FAILING_SETS ->
+                search.streamFailingSets()
+                        .skip(offset)
+                        .map(set -> SolverCodec.encodeFailingSet(set).toByteString());
             case EXPORT_SECTION_FINDINGS -> streamFindings(search).skip(offset);
             case EXPORT_SECTION_PROGRESS -> progress.stream().skip(offset).map(ProgressSample::toByteString);
-            case EXPORT_SECTION_REQUEST_CLASSES -> search.getRequestClasses().stream()
-                    .skip(offset)
-                    .map(SolverCodec::encodeBitSet);
+            case EXPORT_SECTION_REQUEST_CLASSES ->
+                search.getRequestClasses().stream().skip(offset).map(SolverCodec::encodeBitSet);
             default -> throw new IllegalArgumentException("unknown export section " + section);
         };
     }
@@ -79,7 +81,8 @@ final class SearchViews {
     /** Returns one page of an append-only section, or all of another, whose items may change between requests. */
     static ExportReply.Builder readPage(
             Search search, List<ProgressSample> progress, ExportSection section, long offset) {
-        Iterator<ByteString> items = streamSection(search, progress, section, offset).iterator();
+        Iterator<ByteString> items =
+                streamSection(search, progress, section, offset).iterator();
         ExportReply.Builder reply = ExportReply.newBuilder();
         long byteCount = 0;
         while (items.hasNext() && (byteCount < ItemList.CHUNK_BYTES || !isAppendOnly(section))) {

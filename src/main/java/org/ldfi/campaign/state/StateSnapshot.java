@@ -1,18 +1,18 @@
 package org.ldfi.campaign.state;
 
-import org.ldfi.campaign.ArchiveStore;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.ldfi.campaign.proto.CampaignRecord;
 import com.google.protobuf.CodedOutputStream;
-import java.util.Collection;
+import com.google.protobuf.Parser;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import org.ldfi.campaign.LogStateMachine;
 import java.io.OutputStream;
-import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.ldfi.campaign.ArchiveStore;
+import org.ldfi.campaign.LogStateMachine;
+import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.StateHeader;
 
 /** The records of a state, and references to its immutable chunks, which are read only while it is written. */

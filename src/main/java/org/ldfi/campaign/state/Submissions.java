@@ -2,12 +2,12 @@ package org.ldfi.campaign.state;
 
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
-import org.ldfi.model.InputException;
 import org.ldfi.campaign.proto.PinnedTarget;
-import org.ldfi.solver.Search;
-import org.ldfi.solver.proto.SearchOptionsMessage;
-import org.ldfi.solver.SolverCodec;
 import org.ldfi.campaign.proto.Submission;
+import org.ldfi.model.InputException;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.SearchOptionsMessage;
 
 /** Checks campaign definitions, and creates campaigns from them. */
 public final class Submissions {

@@ -14,7 +14,11 @@ final class Calls {
 
     /** Calls exactly one of the handlers. After {@code timeoutMs}, {@code call} is cancelled. */
     static <T> void awaitReply(
-            EventLoop loop, CompletableFuture<T> call, long timeoutMs, Consumer<T> onReply, Consumer<Throwable> onFailure) {
+            EventLoop loop,
+            CompletableFuture<T> call,
+            long timeoutMs,
+            Consumer<T> onReply,
+            Consumer<Throwable> onFailure) {
         EventLoop.Timer timer = loop.schedule(timeoutMs, () -> call.cancel(false));
         Futures.observe(
                 call,

@@ -1,14 +1,14 @@
 package org.ldfi.campaign.worker;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.ldfi.campaign.proto.Lease;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.Lease;
 
 /** What a worker holds of one campaign. Only the event loop uses it. */
 final class LoadedCampaign {

@@ -1,19 +1,19 @@
 package org.ldfi.campaign.worker;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
-import org.ldfi.campaign.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.ldfi.campaign.proto.LogPosition;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.WorkerService;
+import org.ldfi.campaign.proto.LogPosition;
 import org.ldfi.campaign.proto.ReportReply;
 import org.ldfi.campaign.proto.ReportRequest;
-import java.util.stream.Stream;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
-import org.ldfi.campaign.WorkerService;
 
 /** Sends reports in batches while later tasks run, and repeats each until the leader has acknowledged it. */
 final class Reporter {
@@ -82,7 +82,8 @@ final class Reporter {
     }
 
     Stream<TaskReport> streamUnacknowledged() {
-        return Stream.concat(queue.stream(), inFlight.values().stream().flatMap(request -> request.getReportsList().stream()));
+        return Stream.concat(
+                queue.stream(), inFlight.values().stream().flatMap(request -> request.getReportsList().stream()));
     }
 
     void flushQueue() {

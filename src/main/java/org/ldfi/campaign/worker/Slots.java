@@ -1,18 +1,18 @@
 package org.ldfi.campaign.worker;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.ldfi.campaign.EventLoop;
-import java.util.concurrent.Executor;
 import org.ldfi.campaign.proto.Lease;
-import java.util.LinkedHashMap;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Map;
-import java.util.Queue;
+import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
-import org.ldfi.campaign.proto.TaskReport;
 
 /** Runs queued tasks on the executor, a fixed number at a time. Only the event loop calls it. */
 final class Slots {

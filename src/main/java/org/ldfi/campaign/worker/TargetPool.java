@@ -3,10 +3,10 @@ package org.ldfi.campaign.worker;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
-import org.ldfi.campaign.TargetProvider;
 
 /** The target instances of one campaign on one worker, which are reused between experiments. It is thread-safe. */
 final class TargetPool {

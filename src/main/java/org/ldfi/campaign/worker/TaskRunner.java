@@ -1,29 +1,29 @@
 package org.ldfi.campaign.worker;
 
-import java.util.ArrayList;
-import org.ldfi.campaign.proto.AttemptFailure;
 import com.google.protobuf.ByteString;
-import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.campaign.EventLoop;
-import org.ldfi.model.Evidence;
-import org.ldfi.campaign.proto.FailureKind;
-import org.ldfi.campaign.Futures;
-import org.ldfi.model.InputException;
+import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.TargetProvider;
+import org.ldfi.campaign.WorkerService;
+import org.ldfi.campaign.proto.AttemptFailure;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.InputException;
+import org.ldfi.model.TargetException;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
-import org.ldfi.model.TargetException;
-import org.ldfi.campaign.TargetProvider;
 import org.ldfi.solver.Task;
-import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.solver.TaskResult;
 import org.ldfi.solver.proto.TaskResultMessage;
-import org.ldfi.campaign.WorkerService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the tasks of one campaign on the worker's threads, which share its lineage. It is thread-safe. */
 final class TaskRunner {

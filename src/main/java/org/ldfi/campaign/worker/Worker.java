@@ -1,26 +1,26 @@
 package org.ldfi.campaign.worker;
 
-import org.ldfi.campaign.proto.CampaignUpdate;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import org.ldfi.campaign.proto.DefinitionRequest;
-import org.ldfi.campaign.EventLoop;
 import java.util.concurrent.Executor;
+import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.TargetProvider;
+import org.ldfi.campaign.WorkerService;
+import org.ldfi.campaign.proto.CampaignUpdate;
+import org.ldfi.campaign.proto.DefinitionRequest;
 import org.ldfi.campaign.proto.HeldCampaign;
 import org.ldfi.campaign.proto.Lease;
 import org.ldfi.campaign.proto.LeaveRequest;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Map;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
-import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
-import org.ldfi.campaign.WorkerService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A worker. It keeps one poll outstanding, which is both its heartbeat and its request for leases, and holds nothing
@@ -70,8 +70,8 @@ public final class Worker {
         this.loop = loop;
         this.executor = executor;
         this.reporter = new Reporter(identity, service, loop, this::onAcknowledged);
-        this.slots = new Slots(
-                options.slotCount(), loop, executor, () -> !reporter.isBacklogged(), this::onTaskFinished);
+        this.slots =
+                new Slots(options.slotCount(), loop, executor, () -> !reporter.isBacklogged(), this::onTaskFinished);
     }
 
     public void start() {
@@ -130,12 +130,13 @@ public final class Worker {
             return;
         }
         CompletableFuture<PollReply> call = service.poll(buildPoll());
-        Calls.awaitReply(loop, call, Calls.scaleTimeout(POLL_TIMEOUT_MS, pollTimeoutCount), this::onPollReply, failure -> {
-            LOGGER.debug("poll {} failed: {}", pollSequence, failure.toString());
-            pollTimeoutCount += call.isCancelled() ? 1 : 0;
-            // The first retries are quick, because each may only try the next coordinator.
-            loop.schedule(Math.min(MAX_RETRY_DELAY_MS, 10L * pollFailureCount++), this::sendPoll);
-        });
+        Calls.awaitReply(
+                loop, call, Calls.scaleTimeout(POLL_TIMEOUT_MS, pollTimeoutCount), this::onPollReply, failure -> {
+                    LOGGER.debug("poll {} failed: {}", pollSequence, failure.toString());
+                    pollTimeoutCount += call.isCancelled() ? 1 : 0;
+                    // The first retries are quick, because each may only try the next coordinator.
+                    loop.schedule(Math.min(MAX_RETRY_DELAY_MS, 10L * pollFailureCount++), this::sendPoll);
+                });
     }
 
     private PollRequest buildPoll() {
@@ -156,7 +157,7 @@ public final class Worker {
                 .setWorker(identity)
                 .setSequence(++pollSequence)
                 .setSlotCount(options.slotCount())
-                .setBarrierSequence(lastReply.getBarrierSequence())
+                .setBarrier(lastReply.getBarrier())
                 .putAllLabels(options.labels());
         if (lastReply.hasPosition()) {
             request.setPosition(lastReply.getPosition());
@@ -224,8 +225,9 @@ public final class Worker {
         }
         Calls.awaitReply(
                 loop,
-                service.getDefinition(
-                        DefinitionRequest.newBuilder().setCampaignId(campaign.id).build()),
+                service.getDefinition(DefinitionRequest.newBuilder()
+                        .setCampaignId(campaign.id)
+                        .build()),
                 Calls.scaleTimeout(DEFINITION_TIMEOUT_MS, failureCount),
                 definition -> {
                     if (!campaign.unloaded) {

@@ -1,7 +1,7 @@
 package org.ldfi.campaign.worker;
 
-import org.ldfi.model.InputException;
 import java.util.Map;
+import org.ldfi.model.InputException;
 
 /**
  * The settings of a worker.

@@ -1,14 +1,14 @@
 package org.ldfi.cluster.embedded;
 
 import java.io.Closeable;
-import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
-import org.ldfi.model.InputException;
 import java.nio.file.Path;
-import java.util.Set;
 import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.ldfi.model.InputException;
 
 /** Exclusive use of a directory. The operating system releases it when the process ends in any way. */
 public final class DirectoryLock implements Closeable {

@@ -1,21 +1,21 @@
 package org.ldfi.cluster.embedded;
 
-import java.util.ArrayDeque;
-import org.ldfi.campaign.ClientService;
 import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.ClientService;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.scheduler.Coordinator;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
-import java.util.Deque;
-import org.ldfi.campaign.Futures;
-import java.io.IOException;
-import org.ldfi.model.InputException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.ldfi.campaign.TargetProvider;
-import java.io.UncheckedIOException;
 import org.ldfi.campaign.worker.WorkerOptions;
+import org.ldfi.model.InputException;
 
 /**
  * A coordinator and a worker in this process, durable in one directory. Opening the directory again, also after a kill,

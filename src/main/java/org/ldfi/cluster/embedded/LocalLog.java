@@ -1,9 +1,6 @@
 package org.ldfi.cluster.embedded;
 
-import org.ldfi.solver.SolverCodec;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +17,7 @@ import org.ldfi.campaign.LogStateMachine;
 import org.ldfi.campaign.ReplicatedLog;
 import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.campaign.proto.EntryGroup;
+import org.ldfi.solver.SolverCodec;
 
 /**
  * A log with one member, on a local file. Entries that arrive during one sync are committed together by the next. Each
@@ -45,7 +43,8 @@ final class LocalLog implements ReplicatedLog, Closeable {
 
     /** Applies the stored entries to {@code stateMachine}, then makes it the leader. */
     void start(LogStateMachine stateMachine) throws IOException {
-        LogFile openFile = LogFile.open(path, payload -> applyGroup(stateMachine, SolverCodec.parseMessage(EntryGroup.parser(), payload)));
+        LogFile openFile = LogFile.open(
+                path, payload -> applyGroup(stateMachine, SolverCodec.parseMessage(EntryGroup.parser(), payload)));
         file = openFile;
         commitAction = () -> commitGroup(openFile, stateMachine);
         stateMachine.startLeading(++term);

@@ -3,12 +3,12 @@ package org.ldfi.cluster.embedded;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.TargetProvider;
-import java.util.concurrent.TimeUnit;
+import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.worker.Worker;
 import org.ldfi.campaign.worker.WorkerOptions;
-import org.ldfi.campaign.WorkerService;
 
 /** A started {@link Worker} with its threads. */
 public final class LocalWorker implements AutoCloseable {

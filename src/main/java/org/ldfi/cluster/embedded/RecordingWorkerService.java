@@ -1,41 +1,41 @@
 package org.ldfi.cluster.embedded;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.campaign.proto.CampaignUpdate;
 import java.io.Closeable;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.ldfi.campaign.proto.DefinitionRequest;
-import org.ldfi.model.Experiment;
-import java.nio.file.Files;
-import org.ldfi.campaign.Futures;
 import java.io.IOException;
-import tools.jackson.databind.json.JsonMapper;
-import org.ldfi.model.Judgement;
-import org.ldfi.campaign.proto.LeaveReply;
-import org.ldfi.campaign.proto.LeaveRequest;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import tools.jackson.databind.node.ObjectNode;
-import java.io.OutputStream;
-import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.WorkerService;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignUpdate;
+import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.LeaveReply;
+import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.ReportReply;
 import org.ldfi.campaign.proto.ReportRequest;
-import org.ldfi.solver.SolverCodec;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.StandardOpenOption;
-import org.ldfi.solver.proto.TaskMessage;
 import org.ldfi.campaign.proto.TaskReport;
-import java.io.UncheckedIOException;
 import org.ldfi.campaign.proto.WorkerIdentity;
-import org.ldfi.campaign.WorkerService;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Judgement;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.TaskMessage;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Appends what a worker reports and what is acknowledged to a JSON Lines file, from which a checker can judge a run.
@@ -49,12 +49,13 @@ public final class RecordingWorkerService implements WorkerService, Closeable {
     private final WorkerService delegate;
     private final OutputStream output;
     /** The most recently leased tasks, by campaign and task id. A worker holds far fewer than this at once. */
-    private final Map<List<Long>, TaskMessage> tasksByKey = Collections.synchronizedMap(new LinkedHashMap<>(16, 0.75f, true) {
-        @Override
-        protected boolean removeEldestEntry(Map.Entry<List<Long>, TaskMessage> eldest) {
-            return super.size() > MAX_TASK_COUNT;
-        }
-    });
+    private final Map<List<Long>, TaskMessage> tasksByKey =
+            Collections.synchronizedMap(new LinkedHashMap<>(16, 0.75f, true) {
+                @Override
+                protected boolean removeEldestEntry(Map.Entry<List<Long>, TaskMessage> eldest) {
+                    return super.size() > MAX_TASK_COUNT;
+                }
+            });
 
     private final AtomicLong requestCount = new AtomicLong();
 

@@ -1,32 +1,32 @@
 package org.ldfi.cluster.embedded;
 
-import java.util.ArrayList;
-import org.ldfi.campaign.CampaignClient;
-import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.campaign.proto.CampaignSummary;
-import org.ldfi.solver.CountedExperiment;
-import org.ldfi.campaign.Definitions;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.ldfi.model.InputException;
-import java.util.List;
-import java.nio.file.Path;
-import org.ldfi.solver.SearchOptions;
-import org.ldfi.campaign.proto.StopReason;
-import org.ldfi.campaign.proto.SubmitReply;
-import org.ldfi.campaign.TargetProvider;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.ldfi.campaign.proto.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.Definitions;
+import org.ldfi.campaign.TargetProvider;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.model.InputException;
+import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.SearchOptions;
 import org.ldfi.target.meshfile.MeshFile;
 
 @Timeout(120)
@@ -66,7 +66,8 @@ class EmbeddedClusterTest {
         }
         try (EmbeddedCluster cluster = EmbeddedCluster.open(directory, 2, PROVIDER)) {
             CampaignClient client = new CampaignClient(cluster.getClient());
-            SubmitReply reply = client.submitOrResume(definition.clearMaxExperiments().build());
+            SubmitReply reply =
+                    client.submitOrResume(definition.clearMaxExperiments().build());
             CampaignSummary summary = awaitEnd(client, reply.getCampaignId());
             List<CountedExperiment> after = new ArrayList<>();
             client.exportExperiments(reply.getCampaignId(), after::add);
