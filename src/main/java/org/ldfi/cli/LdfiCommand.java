@@ -1,6 +1,9 @@
 package org.ldfi.cli;
 
 import org.ldfi.cli.mesh.MeshCommand;
+import org.ldfi.cli.report.CompareCommand;
+import org.ldfi.cli.report.ReportCommand;
+import org.ldfi.cli.report.ShowCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
@@ -20,7 +23,10 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         sortOptions = false,
         subcommands = {
+            ShowCommand.class,
             ReplayCommand.class,
+            CompareCommand.class,
+            ReportCommand.class,
             InjectCommand.class,
             FaultSetsCommand.class,
             ExperimentsCommand.class,

@@ -2,6 +2,7 @@ package org.ldfi.cli;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import org.ldfi.cli.report.ShowCommand;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
@@ -12,6 +13,7 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
+import org.ldfi.report.trace.Trace;
 import org.ldfi.target.TargetFactory;
 import org.ldfi.target.TargetSpec;
 import picocli.CommandLine.Command;
@@ -44,26 +46,28 @@ final class ReplayCommand extends Subcommand {
         TargetSpec spec = otherSpec == null ? DirectoryTarget.readSpec(directory) : otherSpec;
         try (TargetFactory factory = spec.createFactory();
                 Target target = factory.openTarget()) {
-            Judgement judgement = judgeExperiment(target, finding.toExperiment());
+            Trace trace = runExperiment(target, finding.toExperiment());
+            Judgement judgement = Objects.requireNonNull(trace.judgement());
             if (otherSpec == null) {
                 checkVersion(directory, judgement);
             }
             getOut().println("Finding " + finding.id() + ": seed " + finding.seed() + ", request "
                     + StoreJson.MAPPER.writeValueAsString(finding.request()));
             getOut().println("Faults: " + Formats.sanitizeText(finding.faults().toString()));
+            ShowCommand.printReplayStory(directory, finding, trace, getOut());
             return reportComparison(finding, judgement);
         }
     }
 
-    private static Judgement judgeExperiment(Target target, Experiment experiment) throws TargetException {
+    private static Trace runExperiment(Target target, Experiment experiment) throws TargetException {
         try {
-            return EvidenceChecker.checkEvidence(experiment, target.run(experiment))
-                    .judgement();
+            return Trace.of(experiment, target.run(experiment));
         } catch (TargetException e) {
             if (e.isInfrastructureFailure()) {
                 throw e;
             }
-            return EvidenceChecker.judgeTargetFailure(Objects.toString(e.getMessage()));
+            Judgement judgement = EvidenceChecker.judgeTargetFailure(Objects.toString(e.getMessage()));
+            return new Trace(experiment, judgement, null, "the target gave no answer");
         }
     }
 

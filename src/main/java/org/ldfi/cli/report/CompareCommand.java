@@ -1,0 +1,71 @@
+package org.ldfi.cli.report;
+
+import static org.ldfi.report.text.Formats.sanitizeText;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.Subcommand;
+import org.ldfi.report.compare.CampaignComparer;
+import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.StopReason;
+import org.ldfi.report.store.StoreJson;
+import org.ldfi.report.story.CauseSentence;
+import org.ldfi.report.text.ResultText;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "compare",
+        description = "Mark the findings of two campaigns as new, ongoing, resolved or unknown.",
+        footer = {
+            "",
+            "A finding is resolved only if NEW has evidence that its fault set passes.",
+            "Exit code 1 means a new finding, and 3 that there is none but NEW is incomplete."
+        })
+public final class CompareCommand extends Subcommand {
+    @Parameters(index = "0", paramLabel = "OLD", description = "The earlier campaign's output directory.")
+    private Path oldPath;
+
+    @Parameters(index = "1", paramLabel = "NEW", description = "The later campaign's output directory.")
+    private Path newPath;
+
+    @Option(names = "--json", description = "Print the comparison as JSON.")
+    private boolean isJson;
+
+    @Override
+    public Integer call() {
+        CampaignDirectory baseline = CampaignDirectory.open(oldPath);
+        CampaignDirectory current = CampaignDirectory.open(newPath);
+        Comparison comparison = DirectoryTraces.useSource(
+                current, false, source -> CampaignComparer.compare(baseline, current, source));
+        CampaignResult result = current.readResult();
+        if (isJson) {
+            getOut().println(StoreJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(comparison));
+        } else {
+            printComparison(comparison, getOut());
+            getOut().println(ResultText.describeVerdict(result));
+        }
+        if (!comparison.getChanges(Comparison.Status.NEW).isEmpty()) {
+            return ExitCode.FINDINGS;
+        }
+        return result.stopReason() == StopReason.COMPLETE ? ExitCode.OK : ExitCode.INCOMPLETE;
+    }
+
+    static void printComparison(Comparison comparison, PrintWriter out) {
+        out.println("Since " + sanitizeText(comparison.baseline()) + ": " + comparison.describeCounts());
+        for (Comparison.Change change : comparison.changes()) {
+            out.printf(
+                    "  %-10s%s  %s%n",
+                    StoreJson.toLabel(change.status()),
+                    change.finding().id(),
+                    sanitizeText(CauseSentence.formatTitle(change.finding().cause())));
+            if (!change.explanation().isEmpty()) {
+                out.println(" ".repeat(26) + sanitizeText(change.explanation()));
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package org.ldfi.report;
+
+import java.time.LocalDate;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.FaultSet;
+import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.Comparison.Change;
+import org.ldfi.report.map.CallGraph;
+import org.ldfi.report.map.ServiceMapBuilder;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.story.CauseSentence;
+import org.ldfi.report.story.Story;
+import org.ldfi.report.trace.TraceSource;
+import org.ldfi.solver.FailingSet;
+
+/** Assembles a {@link Report} from an output directory, and stores there what it learns from traces. */
+public final class ReportBuilder {
+    private static final int MAX_SAMPLE_SET_COUNT = 12;
+    private static final Story NO_STORY =
+            Story.withoutTrace("The report holds traces for its first findings only; replay prints this one's.");
+
+    /** The minimal sets of one finding for its own seed and request. */
+    private static final class SetSummary {
+        final FindingRecord finding;
+        final SortedMap<Integer, Long> countsBySize = new TreeMap<>();
+        final TreeSet<FaultSet> smallestSets = new TreeSet<>();
+
+        SetSummary(FindingRecord finding) {
+            this.finding = finding;
+        }
+
+        void addSet(FailingSet set) {
+            if (set.seed() == finding.seed() && set.requests().get(finding.requestIndex())) {
+                countsBySize.merge(set.faults().size(), 1L, Long::sum);
+                if (smallestSets.add(set.faults()) && smallestSets.size() > MAX_SAMPLE_SET_COUNT) {
+                    smallestSets.pollLast();
+                }
+            }
+        }
+    }
+
+    private final Map<String, Change> changesById = new HashMap<>();
+    private final Map<String, Acceptance> acceptancesById = new LinkedHashMap<>();
+    private final @Nullable Comparison comparison;
+    private final LocalDate today;
+
+    /** @param today the date, in UTC, against which acceptances expire */
+    public ReportBuilder(@Nullable Comparison comparison, List<Acceptance> acceptances, LocalDate today) {
+        this.comparison = comparison;
+        this.today = today;
+        if (comparison != null) {
+            comparison
+                    .changes()
+                    .forEach(change -> changesById.put(change.finding().id(), change));
+        }
+        acceptances.forEach(acceptance -> acceptancesById.put(acceptance.id(), acceptance));
+    }
+
+    public Report build(CampaignDirectory directory, TraceSource source) {
+        CampaignResult result = directory.readResult();
+        List<FindingRecord> findings = result.findings().stream()
+                .sorted(Comparator.comparing(this::isAccepted)
+                        .thenComparing(finding -> !isNew(finding))
+                        .thenComparingInt(finding -> finding.faults().size())
+                        .thenComparingInt(finding -> -finding.affectedRequestCount()))
+                .toList();
+        StoryFile storyFile = StoryFileUpdater.update(directory, findings, source);
+
+        Map<String, SetSummary> summariesById = new LinkedHashMap<>();
+        findings.forEach(finding -> summariesById.put(finding.id(), new SetSummary(finding)));
+        ServiceMapBuilder mapBuilder = new ServiceMapBuilder(
+                new CallGraph(storyFile.calls()),
+                directory.readManifest().options().filter().toPredicate());
+        directory.forEachFailingSet(set -> {
+            mapBuilder.addFailingSet(set);
+            if (summariesById.containsKey(set.findingId())) {
+                Objects.requireNonNull(summariesById.get(set.findingId())).addSet(set);
+            }
+        });
+        return new Report(
+                result,
+                summariesById.values().stream()
+                        .map(summary -> createEntry(summary, storyFile))
+                        .toList(),
+                comparison,
+                mapBuilder.build(result),
+                acceptancesById.values().stream()
+                        .filter(acceptance -> !summariesById.containsKey(acceptance.id()))
+                        .toList());
+    }
+
+    private Report.Entry createEntry(SetSummary summary, StoryFile storyFile) {
+        FindingRecord finding = summary.finding;
+        return new Report.Entry(
+                finding,
+                CauseSentence.formatTitle(finding.cause()),
+                CauseSentence.describe(finding),
+                changesById.get(finding.id()),
+                acceptancesById.get(finding.id()),
+                isAccepted(finding),
+                storyFile.findStory(finding).orElse(NO_STORY),
+                summary.countsBySize,
+                List.copyOf(summary.smallestSets));
+    }
+
+    private boolean isAccepted(FindingRecord finding) {
+        Acceptance acceptance = acceptancesById.get(finding.id());
+        return acceptance != null && !acceptance.isExpired(today);
+    }
+
+    private boolean isNew(FindingRecord finding) {
+        Change change = changesById.get(finding.id());
+        return change != null && change.status() == Comparison.Status.NEW;
+    }
+}

@@ -1,0 +1,41 @@
+package org.ldfi.report;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.ldfi.report.map.CallGraph;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.VersionedJson;
+import org.ldfi.report.story.Story;
+
+/**
+ * The content of {@code stories.json}: what the report learned from full traces, kept so that nothing runs for it twice.
+ *
+ * @param stories by {@link #toKey}
+ */
+public record StoryFile(Map<String, Story> stories, List<CallGraph.Call> calls) {
+    private static final String FILE_NAME = "stories.json";
+
+    public static StoryFile read(CampaignDirectory directory) {
+        Path file = directory.getPath().resolve(FILE_NAME);
+        return Files.exists(file)
+                ? VersionedJson.readDocument(file, StoryFile.class)
+                : new StoryFile(Map.of(), List.of());
+    }
+
+    /** A resumed campaign may replace a finding's fault set, so the key names the run too. */
+    static String toKey(FindingRecord finding) {
+        return finding.id() + "-" + finding.evidenceDigest();
+    }
+
+    public Optional<Story> findStory(FindingRecord finding) {
+        return Optional.ofNullable(stories.get(toKey(finding)));
+    }
+
+    void write(CampaignDirectory directory) {
+        VersionedJson.writeDocument(directory.getPath().resolve(FILE_NAME), this);
+    }
+}

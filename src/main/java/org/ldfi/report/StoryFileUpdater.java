@@ -1,0 +1,119 @@
+package org.ldfi.report;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.report.map.CallGraph;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.story.Stories;
+import org.ldfi.report.story.Story;
+import org.ldfi.report.trace.TraceSource;
+
+/**
+ * Fetches the traces that a directory's {@link StoryFile} lacks. A real target only repeats experiments that the
+ * campaign has run: one for each finding and one fault-free run for each of their requests.
+ */
+final class StoryFileUpdater {
+    private static final int MAX_EMULATED_STORY_COUNT = 100;
+    private static final int MAX_REAL_STORY_COUNT = 25;
+    /** The limit for each of the emulator's passes that only complete the call graph. */
+    private static final int MAX_EXPLORATION_COUNT = 64;
+
+    private final CampaignDirectory directory;
+    private final TraceSource source;
+    private final CallGraph graph;
+    private final List<Experiment> faultFreeExperiments = new ArrayList<>();
+    private final Map<String, Experiment> experimentsByCrashedService = new LinkedHashMap<>();
+
+    private StoryFileUpdater(CampaignDirectory directory, TraceSource source, StoryFile stored) {
+        this.directory = directory;
+        this.source = source;
+        this.graph = new CallGraph(stored.calls());
+    }
+
+    /** Returns the updated file. {@code findings} are in order of importance. */
+    static StoryFile update(CampaignDirectory directory, List<FindingRecord> findings, TraceSource source) {
+        StoryFile stored = StoryFile.read(directory);
+        StoryFileUpdater updater = new StoryFileUpdater(directory, source, stored);
+        updater.scanExperiments();
+        List<FindingRecord> missingFindings = findings.stream()
+                .limit(source.isEmulated() ? MAX_EMULATED_STORY_COUNT : MAX_REAL_STORY_COUNT)
+                .filter(finding -> stored.findStory(finding).map(Story::root).isEmpty())
+                .toList();
+        Map<String, Story> newStories =
+                Stories.collect(missingFindings, updater.faultFreeExperiments, source, updater.graph::addTrace);
+        Map<String, Story> storiesByKey = new TreeMap<>();
+        for (FindingRecord finding : findings) {
+            stored.findStory(finding).ifPresent(story -> storiesByKey.put(StoryFile.toKey(finding), story));
+            if (newStories.containsKey(finding.id())) {
+                storiesByKey.put(StoryFile.toKey(finding), newStories.get(finding.id()));
+            }
+        }
+        updater.completeCallGraph();
+        StoryFile updated = new StoryFile(storiesByKey, updater.graph.getCalls());
+        updated.write(directory);
+        return updated;
+    }
+
+    private void scanExperiments() {
+        directory.forEachExperiment(record -> {
+            if (record.faults().size() == 0 && record.outcome() == Outcome.PASS) {
+                faultFreeExperiments.add(record.toExperiment());
+            }
+            for (Fault fault : record.faults().faults()) {
+                if (fault.kind() == FaultKind.CRASH) {
+                    experimentsByCrashedService.putIfAbsent(
+                            SpanNames.getServiceName(fault.subject()), record.toExperiment());
+                }
+            }
+        });
+    }
+
+    private void completeCallGraph() {
+        if (!source.isEmulated()) {
+            addTraces(faultFreeExperiments.stream()
+                    .limit(graph.getCalls().isEmpty() ? 1 : 0)
+                    .toList());
+            return;
+        }
+        addTraces(faultFreeExperiments.stream().limit(MAX_EXPLORATION_COUNT / 4).toList());
+
+        // Some services, and some calls of the failing sets, are reached only on a fallback path.
+        graph.getCalls().forEach(call -> experimentsByCrashedService.remove(call.toService()));
+        addTraces(experimentsByCrashedService.values().stream()
+                .distinct()
+                .limit(MAX_EXPLORATION_COUNT)
+                .toList());
+        List<Request> requests = directory.readManifest().options().requests();
+        Set<Fault> seenFaults = new HashSet<>();
+        List<Experiment> experiments = new ArrayList<>();
+        directory.forEachFailingSet(set -> {
+            boolean hasUnknownCall = set.faults().faults().stream()
+                    .anyMatch(fault ->
+                            seenFaults.add(fault) && graph.findService(fault).isEmpty());
+            if (hasUnknownCall && experiments.size() < MAX_EXPLORATION_COUNT) {
+                experiments.add(
+                        new Experiment(set.seed(), requests.get(set.requests().nextSetBit(0)), set.faults()));
+            }
+        });
+        addTraces(experiments);
+    }
+
+    private void addTraces(List<Experiment> experiments) {
+        source.mapTraces(experiments, trace -> {
+            graph.addTrace(trace);
+            return trace.experiment();
+        });
+    }
+}

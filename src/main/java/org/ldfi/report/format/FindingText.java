@@ -1,0 +1,65 @@
+package org.ldfi.report.format;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.ldfi.report.Report;
+import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.StoreJson;
+import org.ldfi.report.story.CauseSentence;
+import org.ldfi.report.story.Story;
+import org.ldfi.report.story.StoryTree;
+import org.ldfi.report.text.Formats;
+
+/** A finding as plain text, for the terminal, JUnit failures and Markdown code blocks. */
+public final class FindingText {
+    private FindingText() {}
+
+    /** Returns the sentence, the experiment and the story's tree, without control characters. */
+    public static List<String> renderLines(FindingRecord finding, Story story) {
+        List<String> lines = new ArrayList<>();
+        lines.add(CauseSentence.describe(finding));
+        lines.add("");
+        addField(lines, "outcome", finding.kind().getLabel() + ": " + finding.reason());
+        List<String> faultIds = finding.faults().size() == 0
+                ? List.of(finding.faults().toString())
+                : finding.faults().getIds();
+        for (int index = 0; index < faultIds.size(); index++) {
+            addField(lines, index == 0 ? "faults" : "", faultIds.get(index));
+        }
+        addField(lines, "seed", Long.toString(finding.seed()));
+        addField(lines, "request", StoreJson.MAPPER.writeValueAsString(finding.request()));
+        addField(
+                lines,
+                "affects",
+                formatShare(finding) + " of the sampled requests; this one has "
+                        + Formats.formatCount(finding.faultSetCount(), "minimal set"));
+        lines.add("");
+        lines.addAll(StoryTree.renderLines(story));
+        return lines.stream().map(Formats::sanitizeText).toList();
+    }
+
+    /** Returns the share of affected requests, which never rounds to 0% or to 100%. */
+    static String formatShare(FindingRecord finding) {
+        double percentage = 100 * finding.requestShare();
+        if (percentage < 1 || (percentage > 99 && percentage < 100)) {
+            return percentage < 1 ? "under 1%" : "over 99%";
+        }
+        return String.format(Locale.ROOT, "%.0f%%", percentage);
+    }
+
+    /** Describes the entry's acceptance, or returns the empty string if it has none. */
+    public static String describeAcceptance(Report.Entry entry) {
+        Acceptance acceptance = entry.acceptance();
+        if (acceptance == null) {
+            return "";
+        }
+        return (entry.accepted() ? "accepted until " : "acceptance expired on ") + acceptance.expires() + " (owner "
+                + acceptance.owner() + "): " + acceptance.reason();
+    }
+
+    private static void addField(List<String> lines, String label, String value) {
+        lines.add(String.format("  %-10s%s", label, value));
+    }
+}

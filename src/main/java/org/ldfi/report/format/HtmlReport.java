@@ -1,0 +1,86 @@
+package org.ldfi.report.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import org.ldfi.report.Report;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.StoreJson;
+import org.ldfi.report.story.CauseSentence;
+import org.ldfi.report.text.Formats;
+import org.ldfi.report.text.ResultText;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Writes {@code report.html}: one file with its styles, scripts and data. Users' text occurs only in the JSON data, the
+ * scripts insert it only as text nodes, and the content security policy forbids every other script and all requests.
+ */
+public final class HtmlReport {
+    public static final String FILE_NAME = "report.html";
+
+    /** In dependency order; they share one scope. */
+    private static final List<String> SCRIPT_NAMES =
+            List.of("dom.js", "lineage.js", "timeline.js", "findings.js", "services.js", "progress.js", "page.js");
+
+    private HtmlReport() {}
+
+    public static void write(Report report, OutputStream output) throws IOException {
+        StringBuilder script = new StringBuilder("'use strict';\n");
+        for (String name : SCRIPT_NAMES) {
+            script.append(readResource(name));
+        }
+        // JSON has '<' only inside strings, where the escape means the same and cannot end the element.
+        String data = StoreJson.MAPPER.writeValueAsString(createData(report)).replace("<", "\\u003c");
+        String page = readResource("page.html")
+                .formatted(computeSha256(script.toString()), readResource("report.css"), data, script);
+        output.write(page.getBytes(UTF_8));
+    }
+
+    private static ObjectNode createData(Report report) {
+        CampaignResult result = report.result();
+        ObjectNode data = StoreJson.MAPPER.valueToTree(report);
+        data.put("verdict_text", ResultText.describeVerdict(result));
+        data.put("duration_text", Formats.formatDuration((double) result.durationMs()));
+        data.put("promises_text", ResultText.describePromises(result));
+        // JavaScript numbers do not hold every seed.
+        data.putPOJO(
+                "seeds", result.scope().seeds().stream().map(String::valueOf).toList());
+        for (int index = 0; index < report.entries().size(); index++) {
+            Report.Entry entry = report.entries().get(index);
+            ((ObjectNode) data.get("entries").get(index))
+                    .put("seed", Long.toString(entry.finding().seed()))
+                    .put("share_text", FindingText.formatShare(entry.finding()))
+                    .put("acceptance_text", FindingText.describeAcceptance(entry));
+        }
+        data.putArray("absent_changes")
+                .addAll(report.getAbsentChanges().stream()
+                        .map(change -> StoreJson.MAPPER
+                                .<ObjectNode>valueToTree(change)
+                                .put("sentence", CauseSentence.describe(change.finding())))
+                        .toList());
+        return data;
+    }
+
+    private static String readResource(String name) throws IOException {
+        try (InputStream input = Objects.requireNonNull(HtmlReport.class.getResourceAsStream(name), name)) {
+            // A browser normalizes line endings before it hashes a script.
+            return new String(input.readAllBytes(), UTF_8).replace("\r\n", "\n");
+        }
+    }
+
+    private static String computeSha256(String text) {
+        try {
+            return Base64.getEncoder()
+                    .encodeToString(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java runtime provides SHA-256", e);
+        }
+    }
+}

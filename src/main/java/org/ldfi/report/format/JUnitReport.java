@@ -1,0 +1,101 @@
+package org.ldfi.report.format;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import javax.xml.transform.OutputKeys;
+import javax.xml.transform.Transformer;
+import javax.xml.transform.TransformerException;
+import javax.xml.transform.TransformerFactory;
+import javax.xml.transform.dom.DOMSource;
+import javax.xml.transform.stream.StreamResult;
+import org.ldfi.report.Report;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.text.ResultText;
+import org.w3c.dom.Document;
+import org.w3c.dom.Element;
+
+/**
+ * Writes {@code junit.xml}: a failed test case for each finding, a skipped one if it is accepted, and one for the search
+ * itself, which has an error if the search did not finish.
+ */
+public final class JUnitReport {
+    public static final String FILE_NAME = "junit.xml";
+
+    /** The characters that XML 1.0 cannot hold, even as references. */
+    private static final Pattern ILLEGAL_CHARACTER =
+            Pattern.compile("[^\\t\\n\\r\\x20-\\uD7FF\\uE000-\\uFFFD\\x{10000}-\\x{10FFFF}]");
+
+    private JUnitReport() {}
+
+    public static void write(Report report, OutputStream output) throws IOException {
+        try {
+            Document document = DocumentBuilderFactory.newDefaultInstance()
+                    .newDocumentBuilder()
+                    .newDocument();
+            document.setXmlStandalone(true);
+            Element root = document.createElement("testsuites");
+            document.appendChild(root);
+            addSuite(root, report);
+            Transformer transformer = TransformerFactory.newDefaultInstance().newTransformer();
+            transformer.setOutputProperty(OutputKeys.INDENT, "yes");
+            transformer.transform(new DOMSource(document), new StreamResult(output));
+        } catch (ParserConfigurationException | TransformerException e) {
+            throw new IOException(e);
+        }
+    }
+
+    private static void addSuite(Element root, Report report) {
+        CampaignResult result = report.result();
+        int failureCount = report.countUnacceptedFindings();
+        Element suite = addElement(root, "testsuite", "name", "ldfi");
+        suite.setAttribute("tests", Integer.toString(report.entries().size() + 1));
+        suite.setAttribute("failures", Integer.toString(failureCount));
+        suite.setAttribute("errors", report.isComplete() ? "0" : "1");
+        suite.setAttribute("skipped", Integer.toString(report.entries().size() - failureCount));
+        suite.setAttribute("time", BigDecimal.valueOf(result.durationMs(), 3).toPlainString());
+        suite.setAttribute("timestamp", result.startedAt().toString());
+
+        Element search = addElement(suite, "testcase", "classname", "ldfi.search", "name", "search is complete");
+        if (!report.isComplete()) {
+            addElement(search, "error", "type", "incomplete", "message", ResultText.describeVerdict(result));
+        }
+        addElement(search, "system-out")
+                .setTextContent(toXmlText(String.join(
+                        "\n",
+                        ResultText.describeVerdict(result),
+                        ResultText.describeScope(result),
+                        ResultText.describeWork(result))));
+        report.entries().forEach(entry -> addFinding(suite, entry));
+    }
+
+    private static void addFinding(Element suite, Report.Entry entry) {
+        FindingRecord finding = entry.finding();
+        String name = finding.id() + " " + entry.title();
+        Element testCase = addElement(suite, "testcase", "classname", "ldfi.findings", "name", name);
+        String acceptance = FindingText.describeAcceptance(entry);
+        Element outcome = entry.accepted()
+                ? addElement(testCase, "skipped", "message", acceptance)
+                : addElement(testCase, "failure", "type", finding.kind().getLabel(), "message", entry.sentence());
+        String details = String.join("\n", FindingText.renderLines(finding, entry.story()));
+        outcome.setTextContent(toXmlText((details + "\n\n" + finding.replay() + "\n" + acceptance).strip()));
+    }
+
+    /** @param attributes alternating names and values */
+    private static Element addElement(Element parent, String name, String... attributes) {
+        Element element = parent.getOwnerDocument().createElement(name);
+        for (int index = 0; index < attributes.length; index += 2) {
+            element.setAttribute(attributes[index], toXmlText(attributes[index + 1]));
+        }
+        parent.appendChild(element);
+        return element;
+    }
+
+    private static String toXmlText(String text) {
+        return ILLEGAL_CHARACTER.matcher(text).replaceAll("\uFFFD");
+    }
+}

@@ -1,0 +1,118 @@
+package org.ldfi.report.map;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.StopReason;
+import org.ldfi.solver.FailingSet;
+
+/** Accumulates a campaign's failing sets into a {@link ServiceMap}. */
+public final class ServiceMapBuilder {
+    private static final class Tally {
+        final Set<String> callees = new TreeSet<>();
+        final Set<String> findingIds = new HashSet<>();
+
+        @Nullable
+        Integer depth;
+
+        boolean isInScope;
+        int smallestSetSize = Integer.MAX_VALUE;
+        long failingSetCount;
+    }
+
+    private final CallGraph graph;
+    private final Map<String, Tally> talliesByService = new TreeMap<>();
+    private final Map<Fault, Optional<String>> servicesByFault = new HashMap<>();
+    private final Map<String, Set<String>> commonServicesByFindingId = new HashMap<>();
+    private long failingSetCount;
+    /** Below this size every minimal failing set is attributed to its services and hides no other set. */
+    private int uncertainSize = Integer.MAX_VALUE;
+
+    public ServiceMapBuilder(CallGraph graph, Predicate<Fault> isInScope) {
+        this.graph = graph;
+        for (CallGraph.Call call : graph.getCalls()) {
+            Tally tally = getTally(call.toService());
+            int depth = (int) call.path().chars().filter(code -> code == '/').count();
+            tally.depth = tally.depth == null ? depth : Math.min(tally.depth, depth);
+            for (FaultKind kind : FaultKind.values()) {
+                tally.isInScope = tally.isInScope
+                        || isInScope.test(new Fault(kind, kind == FaultKind.CRASH ? call.instance() : call.path()));
+            }
+            graph.findCaller(call).ifPresent(caller -> getTally(caller).callees.add(call.toService()));
+        }
+    }
+
+    public void addFailingSet(FailingSet set) {
+        failingSetCount++;
+        int size = set.faults().size();
+        Set<String> services = new HashSet<>();
+        for (Fault fault : set.faults().faults()) {
+            Optional<String> service = servicesByFault.computeIfAbsent(fault, graph::findService);
+            service.ifPresent(services::add);
+            uncertainSize = service.isPresent() ? uncertainSize : Math.min(uncertainSize, size);
+        }
+        // A request that fails without faults has no other minimal set, whatever its services tolerate.
+        uncertainSize = size == 0 ? 0 : uncertainSize;
+        for (String service : services) {
+            Tally tally = getTally(service);
+            tally.isInScope = true;
+            tally.smallestSetSize = Math.min(tally.smallestSetSize, size);
+            tally.failingSetCount++;
+            tally.findingIds.add(set.findingId());
+        }
+        commonServicesByFindingId
+                .computeIfAbsent(set.findingId(), id -> services)
+                .retainAll(services);
+    }
+
+    public ServiceMap build(CampaignResult result) {
+        Integer completeSize = result.stopReason() == StopReason.NONDETERMINISTIC ? null : result.completeUpTo();
+        int verifiedSize = completeSize == null ? -1 : Math.min(completeSize, uncertainSize - 1);
+        result.findings().stream()
+                .map(finding -> finding.cause().service())
+                .filter(service -> !service.isEmpty())
+                .forEach(this::getTally);
+        List<ServiceMap.Service> services = talliesByService.entrySet().stream()
+                .map(entry -> buildService(entry.getKey(), entry.getValue(), verifiedSize, result.findings()))
+                .toList();
+        long unattributedFaultCount =
+                servicesByFault.values().stream().filter(Optional::isEmpty).count();
+        return new ServiceMap(services, failingSetCount, (int) unattributedFaultCount);
+    }
+
+    private ServiceMap.Service buildService(String name, Tally tally, int verifiedSize, List<FindingRecord> findings) {
+        return new ServiceMap.Service(
+                name,
+                tally.depth,
+                List.copyOf(tally.callees),
+                tally.isInScope && verifiedSize >= 0 ? Math.min(verifiedSize, tally.smallestSetSize - 1) : null,
+                tally.failingSetCount > 0 ? tally.smallestSetSize : null,
+                tally.failingSetCount,
+                selectIds(findings, finding -> tally.findingIds.contains(finding.id())),
+                selectIds(
+                        findings,
+                        finding -> commonServicesByFindingId
+                                .getOrDefault(finding.id(), Set.of())
+                                .contains(name)),
+                selectIds(findings, finding -> finding.cause().service().equals(name)));
+    }
+
+    private static List<String> selectIds(List<FindingRecord> findings, Predicate<FindingRecord> predicate) {
+        return findings.stream().filter(predicate).map(FindingRecord::id).toList();
+    }
+
+    private Tally getTally(String service) {
+        return talliesByService.computeIfAbsent(service, name -> new Tally());
+    }
+}

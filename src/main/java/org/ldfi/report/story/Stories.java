@@ -1,0 +1,117 @@
+package org.ldfi.report.story;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.StoreJson;
+import org.ldfi.report.trace.RequestDistance;
+import org.ldfi.report.trace.RunNode;
+import org.ldfi.report.trace.Trace;
+import org.ldfi.report.trace.TraceSource;
+
+/** Builds stories from one failing trace for each finding and one fault-free trace for each of their requests. */
+public final class Stories {
+    private Stories() {}
+
+    /**
+     * Returns a story for each finding, by finding id.
+     *
+     * @param faultFreeExperiments those that the campaign ran and that passed; a real target repeats only these
+     * @param observer receives every trace that was fetched, from several threads
+     */
+    public static Map<String, Story> collect(
+            List<FindingRecord> findings,
+            List<Experiment> faultFreeExperiments,
+            TraceSource source,
+            Consumer<Trace> observer) {
+        Map<String, Story> storiesById = new HashMap<>();
+        Map<Experiment, FindingRecord> findingsByExperiment = new HashMap<>();
+        Map<Experiment, Experiment> passingByFailing = new HashMap<>();
+        for (FindingRecord finding : findings) {
+            if (finding.evidenceDigest().equals(StoreJson.formatDigest(0))) {
+                // Another attempt would only wait for the same timeout.
+                storiesById.put(finding.id(), Story.withoutTrace("The target gives no answer, so there is no trace."));
+                continue;
+            }
+            findingsByExperiment.put(finding.toExperiment(), finding);
+            Experiment passing = selectPassingExperiment(finding, faultFreeExperiments, source.isEmulated());
+            if (passing != null) {
+                passingByFailing.put(finding.toExperiment(), passing);
+            }
+        }
+        Map<Experiment, Trace> passingTraces =
+                source.mapTraces(passingByFailing.values().stream().distinct().toList(), Function.identity()).stream()
+                        .collect(Collectors.toMap(Trace::experiment, Function.identity()));
+        passingTraces.values().forEach(observer);
+        source.mapTraces(findingsByExperiment.keySet(), failing -> {
+                    observer.accept(failing);
+                    FindingRecord finding = Objects.requireNonNull(findingsByExperiment.get(failing.experiment()));
+                    Trace passing = passingTraces.get(passingByFailing.get(failing.experiment()));
+                    return Map.entry(finding.id(), build(finding, failing, passing));
+                })
+                .forEach(entry -> storiesById.put(entry.getKey(), entry.getValue()));
+        return storiesById;
+    }
+
+    /** Returns the story that the traces tell, or one without a tree if {@code failing} is not the finding's run. */
+    public static Story build(FindingRecord finding, Trace failing, @Nullable Trace passing) {
+        RunNode failingRoot = failing.root();
+        if (failingRoot == null) {
+            return Story.withoutTrace("The failing run's trace is unavailable: " + failing.problem() + ".");
+        }
+        if (!isRunOf(finding, failing)) {
+            return Story.withoutTrace(
+                    "A repeated run gave other evidence than the campaign's runs: the target has changed or is"
+                            + " nondeterministic.");
+        }
+        if (passing == null
+                || passing.root() == null
+                || passing.judgement() == null
+                || passing.judgement().outcome() != Outcome.PASS) {
+            String limitation = finding.faults().size() == 0 ? "" : "No passing run is available for comparison.";
+            return new Story(null, StoryBuilder.buildTree(failingRoot, null, finding.faults()), limitation);
+        }
+        String limitation = passing.experiment().request().equals(finding.request())
+                ? ""
+                : "The passing run is of the most similar request that the campaign ran without faults.";
+        return new Story(
+                passing.experiment(),
+                StoryBuilder.buildTree(failingRoot, passing.root(), finding.faults()),
+                limitation);
+    }
+
+    /** Returns whether {@code trace} has the evidence with which the campaign confirmed {@code finding}. */
+    public static boolean isRunOf(FindingRecord finding, Trace trace) {
+        Judgement judgement = trace.judgement();
+        return judgement != null
+                && StoreJson.formatDigest(judgement.evidenceDigest()).equals(finding.evidenceDigest());
+    }
+
+    private static @Nullable Experiment selectPassingExperiment(
+            FindingRecord finding, List<Experiment> faultFreeExperiments, boolean isEmulated) {
+        if (finding.faults().size() == 0) {
+            return null;
+        }
+        if (isEmulated) {
+            return new Experiment(finding.seed(), finding.request(), FaultSet.EMPTY);
+        }
+        Request request = finding.request();
+        return faultFreeExperiments.stream()
+                .filter(experiment -> experiment.seed() == finding.seed())
+                .min(Comparator.comparingInt(
+                        experiment -> RequestDistance.countDifferences(request, experiment.request())))
+                .orElse(null);
+    }
+}

@@ -1,0 +1,50 @@
+package org.ldfi.report.story;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+
+/**
+ * A finding's failing run beside a passing run, folded to the spans that explain the failure.
+ *
+ * @param passingExperiment the run that the nodes' {@code passing} observations come from, if there is one
+ * @param root null if the failing run's trace is unavailable
+ * @param limitation what the story lacks and why; empty if it is whole
+ */
+public record Story(
+        @Nullable Experiment passingExperiment, @Nullable Node root, String limitation) {
+
+    public static Story withoutTrace(String limitation) {
+        return new Story(null, null, limitation);
+    }
+
+    public enum Kind {
+        STEP,
+        CALL,
+        COUNTER,
+        CONDITION
+    }
+
+    /** What one run recorded for a span, in virtual time. */
+    public record Observation(String result, long startMs, long endMs) {}
+
+    /**
+     * @param instance the callee of a call; otherwise empty
+     * @param failing null if only the passing run has the span
+     * @param passing null if only the failing run has the span
+     * @param faults the ids of the faults injected at this call
+     * @param origin whether the finding's cause is this span
+     * @param foldedCallCount the failing run's calls below this node that no child shows
+     */
+    public record Node(
+            Kind kind,
+            String label,
+            String instance,
+            @Nullable Observation failing,
+            @Nullable Observation passing,
+            List<String> faults,
+            String note,
+            boolean origin,
+            int foldedCallCount,
+            List<Node> children) {}
+}

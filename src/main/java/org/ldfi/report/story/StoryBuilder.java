@@ -1,0 +1,162 @@
+package org.ldfi.report.story;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.FailurePath;
+import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Results;
+import org.ldfi.model.SpanKind;
+import org.ldfi.model.TraceNode;
+import org.ldfi.report.story.Story.Kind;
+import org.ldfi.report.story.Story.Node;
+import org.ldfi.report.story.Story.Observation;
+import org.ldfi.report.trace.RunNode;
+
+/** Turns a causal slice into a story's tree, omitting the spans that only repeat their parent or child. */
+final class StoryBuilder {
+    private final Set<AlignedNode> selectedNodes;
+    private final AlignedNode origin;
+
+    private StoryBuilder(Set<AlignedNode> selectedNodes, AlignedNode origin) {
+        this.selectedNodes = selectedNodes;
+        this.origin = origin;
+    }
+
+    static Node buildTree(RunNode failingRoot, @Nullable RunNode passingRoot, FaultSet faults) {
+        AlignedNode root = AlignedNode.align(failingRoot, passingRoot);
+        AlignedNode origin = root;
+        for (TraceNode span : FailurePath.traceFailure(failingRoot.span()).nodes()) {
+            origin = origin.children.stream()
+                    .filter(child -> child.getSpan().equals(span))
+                    .findFirst()
+                    .orElse(origin);
+        }
+        StoryBuilder builder = new StoryBuilder(CausalSlice.select(root, origin, faults), origin);
+        return builder.buildNode(root, List.of(root));
+    }
+
+    /** @param mergedNodes {@code node} and the omitted spans that it stands for; omitted descendants are added */
+    private Node buildNode(AlignedNode node, List<AlignedNode> mergedNodes) {
+        List<AlignedNode> merged = new ArrayList<>(mergedNodes);
+        List<AlignedNode> visibleChildren = new ArrayList<>();
+        collectVisibleChildren(node, visibleChildren, merged);
+        if (node.parent != null && visibleChildren.size() == 1 && isWrapper(node, visibleChildren.get(0))) {
+            merged.add(visibleChildren.get(0));
+            return buildNode(visibleChildren.get(0), merged);
+        }
+        int foldedCallCount = merged.stream()
+                .flatMap(member -> member.children.stream())
+                .filter(child -> !selectedNodes.contains(child))
+                .mapToInt(child -> child.failing == null ? 0 : child.failing.callCount())
+                .sum();
+        TraceNode span = node.getSpan();
+        return new Node(
+                getKind(span.getKind()),
+                node.parent == null ? "request" : describeSpan(span),
+                span.getKind() instanceof SpanKind.Rpc rpc ? rpc.instance() : "",
+                toObservation(node.failing),
+                toObservation(node.passing),
+                node.failing == null
+                        ? List.of()
+                        : node.failing.faults().stream().map(Fault::getId).toList(),
+                describeTimeout(node.failing),
+                node.parent != null && merged.contains(origin),
+                foldedCallCount,
+                visibleChildren.stream()
+                        .map(child -> buildNode(child, List.of(child)))
+                        .toList());
+    }
+
+    private void collectVisibleChildren(AlignedNode node, List<AlignedNode> visible, List<AlignedNode> merged) {
+        for (AlignedNode child : node.children) {
+            if (!selectedNodes.contains(child)) {
+                continue;
+            }
+            if (isTransparent(child, node)) {
+                merged.add(child);
+                collectVisibleChildren(child, visible, merged);
+            } else {
+                visible.add(child);
+            }
+        }
+    }
+
+    /** Returns whether {@code node} is a handler, or a span with a generated name that passes a result through. */
+    private boolean isTransparent(AlignedNode node, AlignedNode parent) {
+        TraceNode span = node.getSpan();
+        if (node.isHandler()) {
+            return true;
+        }
+        return span.getKind() instanceof SpanKind.Internal
+                && SpanNames.isGeneratedName(span.getName())
+                && (span.getResult().equals(parent.getSpan().getResult())
+                        || node.children.stream()
+                                .anyMatch(child -> selectedNodes.contains(child)
+                                        && child.getSpan().getResult().equals(span.getResult())));
+    }
+
+    /** Returns whether {@code node} is a step that adds nothing to its only attempt or counter addition. */
+    private static boolean isWrapper(AlignedNode node, AlignedNode child) {
+        TraceNode span = node.getSpan();
+        TraceNode childSpan = child.getSpan();
+        return span.getKind() instanceof SpanKind.Internal
+                && span.getResult().equals(childSpan.getResult())
+                && (childSpan.getKind() instanceof SpanKind.CounterAdd
+                        || childSpan.getName().startsWith(span.getName() + "@"));
+    }
+
+    private static Kind getKind(SpanKind kind) {
+        if (kind instanceof SpanKind.Rpc) {
+            return Kind.CALL;
+        }
+        if (kind instanceof SpanKind.CounterAdd) {
+            return Kind.COUNTER;
+        }
+        return kind instanceof SpanKind.CounterTest || kind instanceof SpanKind.AttributeTest
+                ? Kind.CONDITION
+                : Kind.STEP;
+    }
+
+    private static String describeSpan(TraceNode span) {
+        if (span.getKind() instanceof SpanKind.CounterAdd add) {
+            return add.key() + " += 1";
+        }
+        if (span.getKind() instanceof SpanKind.CounterTest test) {
+            return test.key() + " >= " + test.atLeast() + (test.isFinal() ? " at the end" : "");
+        }
+        if (span.getKind() instanceof SpanKind.AttributeTest test) {
+            return test.key() + " in " + test.values();
+        }
+        if (span.getKind() instanceof SpanKind.Deadline deadline) {
+            return "deadline of " + deadline.timeoutMs() + " ms";
+        }
+        return span.getName();
+    }
+
+    private static String describeTimeout(@Nullable RunNode run) {
+        if (run == null
+                || !(run.span().getKind() instanceof SpanKind.Rpc rpc)
+                || !run.span().getResult().equals(Results.TIMEOUT)
+                || run.children().isEmpty()) {
+            return "";
+        }
+        RunNode handler = run.children().get(0);
+        return run.faults().isEmpty() && rpc.timeoutMs() > 0
+                ? "needed " + (handler.getDurationMs() + 2 * rpc.latencyMs()) + " ms, timeout is " + rpc.timeoutMs()
+                        + " ms"
+                : "the callee finished with " + handler.span().getResult();
+    }
+
+    private static @Nullable Observation toObservation(@Nullable RunNode run) {
+        return run == null
+                ? null
+                : new Observation(
+                        run.span().getResult(),
+                        run.span().getStartMs(),
+                        run.span().getEndMs());
+    }
+}

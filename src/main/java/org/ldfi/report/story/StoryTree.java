@@ -1,0 +1,83 @@
+package org.ldfi.report.story;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.ldfi.report.story.Story.Kind;
+import org.ldfi.report.story.Story.Node;
+import org.ldfi.report.story.Story.Observation;
+
+/** Renders a story as a text tree. The lines hold the target's text unescaped. */
+public final class StoryTree {
+    private static final int MAX_LABEL_WIDTH = 72;
+
+    private record Row(String label, String description) {}
+
+    private final boolean hasPassingRun;
+    private final List<Row> rows = new ArrayList<>();
+
+    private StoryTree(boolean hasPassingRun) {
+        this.hasPassingRun = hasPassingRun;
+    }
+
+    public static List<String> renderLines(Story story) {
+        List<String> lines = new ArrayList<>();
+        Node root = story.root();
+        if (root != null) {
+            StoryTree tree = new StoryTree(story.passingExperiment() != null);
+            tree.addRows(root, "", "", true);
+            int width = tree.rows.stream()
+                    .mapToInt(row -> Math.min(row.label().length(), MAX_LABEL_WIDTH))
+                    .max()
+                    .orElse(1);
+            tree.rows.forEach(row -> lines.add(String.format("%-" + width + "s  %s", row.label(), row.description())
+                    .stripTrailing()));
+        }
+        if (!story.limitation().isEmpty()) {
+            lines.add(story.limitation());
+        }
+        return lines;
+    }
+
+    private void addRows(Node node, String prefix, String childPrefix, boolean isParentInBothRuns) {
+        String callee = node.instance().isEmpty() ? "" : " → " + node.instance();
+        rows.add(new Row(prefix + node.label() + callee, describeNode(node, isParentInBothRuns)));
+        for (int index = 0; index < node.children().size(); index++) {
+            boolean isLast = index == node.children().size() - 1;
+            addRows(
+                    node.children().get(index),
+                    childPrefix + (isLast ? "└─ " : "├─ "),
+                    childPrefix + (isLast ? "   " : "│  "),
+                    node.failing() != null && node.passing() != null);
+        }
+    }
+
+    private String describeNode(Node node, boolean isParentInBothRuns) {
+        List<String> parts = new ArrayList<>();
+        Observation failing = node.failing();
+        Observation passing = node.passing();
+        if (failing == null) {
+            parts.add("(only in the passing run)");
+        } else {
+            parts.add(node.kind() == Kind.COUNTER ? "at " + failing.startMs() + " ms" : failing.result());
+            if (passing != null && !passing.result().equals(failing.result())) {
+                parts.add("(was " + passing.result() + ")");
+            } else if (passing != null && getDurationMs(failing) > getDurationMs(passing)) {
+                parts.add("(+" + (getDurationMs(failing) - getDurationMs(passing)) + " ms)");
+            } else if (passing == null && hasPassingRun && isParentInBothRuns) {
+                parts.add("(extra)");
+            }
+        }
+        node.faults().forEach(id -> parts.add("✗ " + id.substring(0, id.indexOf(':'))));
+        if (!node.note().isEmpty()) {
+            parts.add("[" + node.note() + "]");
+        }
+        if (node.origin()) {
+            parts.add("◀ cause");
+        }
+        return String.join(" ", parts);
+    }
+
+    private static long getDurationMs(Observation observation) {
+        return observation.endMs() - observation.startMs();
+    }
+}

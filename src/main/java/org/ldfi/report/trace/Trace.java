@@ -1,0 +1,33 @@
+package org.ldfi.report.trace;
+
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.CheckedEvidence;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Judgement;
+
+/**
+ * The outcome of asking for one experiment's full trace.
+ *
+ * @param judgement null if the experiment did not run or the target gave no answer
+ * @param root null also if the evidence has no root span
+ * @param problem why {@code root} is null, as a clause
+ */
+public record Trace(
+        Experiment experiment,
+        @Nullable Judgement judgement,
+        @Nullable RunNode root,
+        String problem) {
+
+    public static Trace of(Experiment experiment, Evidence evidence) {
+        CheckedEvidence checked = EvidenceChecker.checkEvidence(experiment, evidence);
+        return checked.root() == null
+                ? new Trace(experiment, checked.judgement(), null, "the evidence has no span tree")
+                : new Trace(experiment, checked.judgement(), RunNode.build(checked.root(), experiment.faults()), "");
+    }
+
+    public static Trace ofProblem(Experiment experiment, String problem) {
+        return new Trace(experiment, null, null, problem);
+    }
+}

@@ -1,0 +1,62 @@
+package org.ldfi.report.trace;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
+
+/**
+ * Keeps, while a campaign runs in this process, the evidence that its report will need, so that a slow target runs
+ * nothing twice: fault-free runs, and failures in a fresh target, which is where findings are confirmed. It is thread-safe.
+ */
+public final class TraceRecorder {
+    /** The limit for each of the two categories: about 50 MB. */
+    private static final long MAX_SPAN_COUNT = 300_000;
+
+    private final Map<Experiment, Evidence> evidenceByExperiment = new HashMap<>();
+    private long faultFreeSpanCount;
+    private long failureSpanCount;
+
+    /** Returns a target that delegates to {@code target}, which must be fresh. */
+    public Target wrapTarget(Target target) {
+        return new Target() {
+            private boolean isFresh = true;
+
+            @Override
+            public Evidence run(Experiment experiment) throws TargetException {
+                Evidence evidence = target.run(experiment);
+                if (experiment.faults().size() == 0 || (isFresh && !Boolean.TRUE.equals(evidence.passed()))) {
+                    recordEvidence(experiment, evidence);
+                }
+                isFresh = false;
+                return evidence;
+            }
+
+            @Override
+            public void close() {
+                target.close();
+            }
+        };
+    }
+
+    synchronized Optional<Evidence> findEvidence(Experiment experiment) {
+        return Optional.ofNullable(evidenceByExperiment.get(experiment));
+    }
+
+    private synchronized void recordEvidence(Experiment experiment, Evidence evidence) {
+        if (evidenceByExperiment.containsKey(experiment)) {
+            return;
+        }
+        int spanCount = evidence.spans().size();
+        if (experiment.faults().size() == 0 && faultFreeSpanCount < MAX_SPAN_COUNT) {
+            faultFreeSpanCount += spanCount;
+            evidenceByExperiment.put(experiment, evidence);
+        } else if (experiment.faults().size() > 0 && failureSpanCount < MAX_SPAN_COUNT) {
+            failureSpanCount += spanCount;
+            evidenceByExperiment.put(experiment, evidence);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.ldfi.report.trace;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.InputException;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
+
+/**
+ * Where a report gets full traces. It is thread-safe.
+ *
+ * @param concurrency how many traces may be fetched at once
+ * @param isEmulated whether a run takes milliseconds and has no side effects, so that a report may run what it likes
+ */
+public record TraceSource(Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated) {
+    /** Returns a source that runs each experiment in a fresh target. */
+    public static TraceSource ofTargets(Supplier<Target> opener, int concurrency, boolean isEmulated) {
+        return new TraceSource(experiment -> runExperiment(opener, experiment), concurrency, isEmulated);
+    }
+
+    /** Returns a source that runs nothing. {@code problem} is a clause that says why. */
+    public static TraceSource ofUnavailableTarget(String problem) {
+        return new TraceSource(experiment -> Trace.ofProblem(experiment, problem), 1, false);
+    }
+
+    /** Returns a source that consults {@code recorder} first. */
+    public TraceSource withRecorder(TraceRecorder recorder) {
+        return new TraceSource(
+                experiment -> recorder.findEvidence(experiment)
+                        .map(evidence -> Trace.of(experiment, evidence))
+                        .orElseGet(() -> fetcher.apply(experiment)),
+                concurrency,
+                isEmulated);
+    }
+
+    /** Fetches the traces in parallel and reduces each at once, so that few are in memory. Results keep their order. */
+    public <T> List<T> mapTraces(Collection<Experiment> experiments, Function<Trace, T> reducer) {
+        ExecutorService executor = Executors.newFixedThreadPool(concurrency);
+        try {
+            List<CompletableFuture<T>> futures = experiments.stream()
+                    .map(experiment ->
+                            CompletableFuture.supplyAsync(() -> reducer.apply(fetcher.apply(experiment)), executor))
+                    .toList();
+            return futures.stream().map(CompletableFuture::join).toList();
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private static Trace runExperiment(Supplier<Target> opener, Experiment experiment) {
+        try (Target target = opener.get()) {
+            return Trace.of(experiment, target.run(experiment));
+        } catch (TargetException | InputException e) {
+            String firstLine =
+                    String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+            return Trace.ofProblem(experiment, "the target failed (" + firstLine + ")");
+        }
+    }
+}
