@@ -22,6 +22,12 @@ public final class TargetOptions {
     private @Nullable String command;
 
     @Option(
+            names = "--services",
+            paramLabel = "FILE",
+            description = "Instead of MESH: a services file, which describes real HTTP services.")
+    private @Nullable Path servicesFile;
+
+    @Option(
             names = "--experiment-timeout",
             paramLabel = "D",
             description = "How long --target-command may take for one experiment. Default: 5m.")
@@ -39,6 +45,9 @@ public final class TargetOptions {
         if (command != null) {
             specs.add(TargetSpec.Command.of(command, experimentTimeout));
         }
+        if (servicesFile != null) {
+            specs.add(TargetSpec.HttpServices.read(servicesFile));
+        }
         if (specs.size() > 1) {
             throw new InputException("more than one target is given: "
                     + specs.stream().map(TargetSpec::describeSource).toList());
@@ -49,7 +58,8 @@ public final class TargetOptions {
     public TargetSpec readSpec() {
         TargetSpec spec = findSpec();
         if (spec == null) {
-            throw new InputException("no target is given; expected a MESH file or --target-command CMD");
+            throw new InputException(
+                    "no target is given; expected a MESH file, --services FILE or --target-command CMD");
         }
         return spec;
     }

@@ -12,7 +12,10 @@ import org.ldfi.mesh.Mesh;
 import org.ldfi.model.InputException;
 import org.ldfi.target.external.ExternalTarget;
 import org.ldfi.target.external.ShellCommand;
+import org.ldfi.target.http.HttpTargetFactory;
+import org.ldfi.target.http.ServicesReader;
 import org.ldfi.target.meshfile.MeshFile;
+import org.ldfi.target.meshfile.TextFile;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -21,6 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = TargetSpec.MeshText.class, name = "mesh"),
     @JsonSubTypes.Type(value = TargetSpec.Command.class, name = "command"),
+    @JsonSubTypes.Type(value = TargetSpec.HttpServices.class, name = "http-services"),
 })
 public sealed interface TargetSpec {
     /**
@@ -123,6 +127,33 @@ public sealed interface TargetSpec {
         @Override
         public String describeSource() {
             return command;
+        }
+    }
+
+    /**
+     * The text of a services file, which describes real HTTP services.
+     *
+     * @param directory the absolute path of the file's directory, in which its commands run
+     */
+    record HttpServices(String sourceName, String text, String directory) implements TargetSpec {
+        public static HttpServices read(Path file) {
+            Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+            return new HttpServices(file.toString(), TextFile.read(file), directory.toString());
+        }
+
+        @Override
+        public TargetFactory createFactory() {
+            return new HttpTargetFactory(ServicesReader.parse(text, sourceName, Path.of(directory)));
+        }
+
+        @Override
+        public String computeDigest() {
+            return computeSha256(text);
+        }
+
+        @Override
+        public String describeSource() {
+            return sourceName;
         }
     }
 }

@@ -22,7 +22,7 @@ public record ShellCommand(String text, Path workingDirectory) {
      */
     public void checkExists() {
         if (text.isBlank()) {
-            throw new InputException("the target command is empty");
+            throw new InputException("the command is empty");
         }
         if (!Files.isDirectory(workingDirectory)) {
             throw new InputException(

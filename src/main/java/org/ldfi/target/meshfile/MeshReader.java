@@ -1,7 +1,6 @@
 package org.ldfi.target.meshfile;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,7 @@ final class MeshReader {
                 root.readInteger("network_latency_ms", 1, MeshLimits.MAX_NUMBER, Mesh.DEFAULT_NETWORK_LATENCY_MS),
                 entry,
                 root.readOrDefault("expect", MeshReader::readExpectation, Expectation.DEFAULT),
-                root.readOrDefault("requests", MeshReader::readRequests, List.of(Request.EMPTY)),
+                root.readOrDefault("requests", RequestsFile::readRequests, List.of(Request.EMPTY)),
                 services,
                 telemetry);
     }
@@ -106,19 +105,5 @@ final class MeshReader {
             bounds.add(new Expectation.CounterBound(StepReader.readName(counter.key()), min, max));
         }
         return new Expectation(results, bounds);
-    }
-
-    private static List<Request> readRequests(YamlNode node) {
-        List<Request> requests = new ArrayList<>();
-        for (YamlNode request : node.asList()) {
-            Map<String, String> attributes = new HashMap<>();
-            request.asMapping()
-                    .forEach((key, entry) -> attributes.put(key, entry.value().asString()));
-            requests.add(new Request(attributes));
-        }
-        if (requests.isEmpty()) {
-            throw node.createError("'requests' is empty; remove the key to run one request with no attributes");
-        }
-        return requests;
     }
 }

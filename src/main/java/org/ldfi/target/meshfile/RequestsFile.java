@@ -39,6 +39,21 @@ public final class RequestsFile {
         return List.copyOf(requests);
     }
 
+    /** Reads the {@code requests} list of a mesh file or services file. */
+    public static List<Request> readRequests(YamlNode node) {
+        List<Request> requests = new ArrayList<>();
+        for (YamlNode request : node.asList()) {
+            Map<String, String> attributes = new HashMap<>();
+            request.asMapping()
+                    .forEach((key, entry) -> attributes.put(key, entry.value().asString()));
+            requests.add(new Request(attributes));
+        }
+        if (requests.isEmpty()) {
+            throw node.createError("'requests' is empty; remove the key to run one request with no attributes");
+        }
+        return requests;
+    }
+
     private static Request readRequest(JsonParser parser, String sourceName) {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw createError(

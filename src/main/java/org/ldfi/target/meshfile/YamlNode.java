@@ -48,7 +48,7 @@ public record YamlNode(
     }
 
     /** Returns the error for a name that is not in {@code knownNames}, with the nearest one as a suggestion. */
-    InputException createUnknownError(String category, Collection<String> knownNames) {
+    public InputException createUnknownError(String category, Collection<String> knownNames) {
         return createError(
                 "unknown " + category + " " + quote(asString()) + NearestName.formatHint(asString(), knownNames));
     }
@@ -71,7 +71,7 @@ public record YamlNode(
         throw createTypeError("a decimal integer from " + min + " to " + max);
     }
 
-    boolean asBoolean() {
+    public boolean asBoolean() {
         return switch (text == null ? "" : text.toLowerCase(Locale.ROOT)) {
             case "true", "yes", "on" -> true;
             case "false", "no", "off" -> false;
@@ -80,7 +80,7 @@ public record YamlNode(
     }
 
     /** Returns the items of a list. A key without a value is an empty list. */
-    List<YamlNode> asList() {
+    public List<YamlNode> asList() {
         if (items == null && !"".equals(text)) {
             throw createTypeError("a list");
         }
@@ -88,7 +88,7 @@ public record YamlNode(
     }
 
     /** Returns the entries of a mapping, in file order. A key without a value is an empty mapping. */
-    Map<String, Entry> asMapping() {
+    public Map<String, Entry> asMapping() {
         if (entries == null && !"".equals(text)) {
             throw createTypeError("a mapping");
         }
@@ -105,7 +105,7 @@ public record YamlNode(
     }
 
     @Nullable
-    YamlNode findValue(String key) {
+    public YamlNode findValue(String key) {
         Entry entry = asMapping().get(key);
         return entry == null ? null : entry.value();
     }
@@ -118,17 +118,17 @@ public record YamlNode(
         return value;
     }
 
-    <T> @Nullable T readOptional(String key, Function<YamlNode, T> reader) {
+    public <T> @Nullable T readOptional(String key, Function<YamlNode, T> reader) {
         YamlNode value = findValue(key);
         return value == null ? null : reader.apply(value);
     }
 
-    <T> T readOrDefault(String key, Function<YamlNode, T> reader, T defaultValue) {
+    public <T> T readOrDefault(String key, Function<YamlNode, T> reader, T defaultValue) {
         YamlNode value = findValue(key);
         return value == null ? defaultValue : reader.apply(value);
     }
 
-    int readInteger(String key, int min, int max, int defaultValue) {
+    public int readInteger(String key, int min, int max, int defaultValue) {
         return readOrDefault(key, value -> value.asInteger(min, max), defaultValue);
     }
 
