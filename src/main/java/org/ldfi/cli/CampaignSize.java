@@ -4,6 +4,7 @@ import static org.ldfi.report.text.Formats.formatCount;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -25,6 +26,7 @@ import org.ldfi.model.TraceNode;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.target.TargetFactory;
+import org.ldfi.target.TargetSpec;
 
 /**
  * The size of a campaign, from the fault-free run of its first seed and request.
@@ -106,7 +108,8 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
     }
 
     /** Describes the estimate, with its time on {@code options.workerCount()} workers if experiments are slow. */
-    String describeCost(double experimentMs) {
+    String describeCost(TargetSpec spec, Duration experimentDelay) {
+        double experimentMs = Math.max((double) experimentDelay.toMillis(), spec.runsCommands() ? runMs : 0);
         double experimentCount = estimateExperiments();
         String text = "about " + formatEstimate(experimentCount) + " experiments"
                 + (isWholeRun() ? "" : " without packing")

@@ -1,5 +1,7 @@
 package org.ldfi.cli;
 
+import org.ldfi.report.store.StopReason;
+
 /** The exit codes of every command. */
 public final class ExitCode {
     /** Success: no bug up to k or, for {@code replay}, the same failure came back. */
@@ -16,4 +18,15 @@ public final class ExitCode {
     public static final int INTERNAL_ERROR = 4;
 
     private ExitCode() {}
+
+    /** Returns the exit code of a campaign that has ended with {@code findingCount} findings that fail the build. */
+    public static int ofCampaign(StopReason stopReason, int findingCount) {
+        if (stopReason == StopReason.INTERNAL_ERROR) {
+            return INTERNAL_ERROR;
+        }
+        if (findingCount > 0) {
+            return FINDINGS;
+        }
+        return stopReason == StopReason.COMPLETE ? OK : INCOMPLETE;
+    }
 }

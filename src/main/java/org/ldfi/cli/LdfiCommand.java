@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         subcommands = {
             ShowCommand.class,
+            RunCommand.class,
             ReplayCommand.class,
             CompareCommand.class,
             ReportCommand.class,
@@ -34,6 +35,11 @@ import picocli.CommandLine.ScopeType;
             ValidateCommand.class,
             InitCommand.class,
             MeshCommand.class,
+            SubmitCommand.class,
+            StatusCommand.class,
+            WaitCommand.class,
+            CancelCommand.class,
+            ExportCommand.class,
             CompletionCommand.class,
             HelpCommand.class,
         })

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import org.ldfi.campaign.UnavailableException;
 import org.ldfi.model.InputException;
 import org.ldfi.model.TargetException;
 import picocli.CommandLine;
@@ -61,6 +62,10 @@ public final class Main {
         }
         if (failure instanceof IncompleteException) {
             err.println("ldfi: incomplete: " + failure.getMessage());
+            return ExitCode.INCOMPLETE;
+        }
+        if (failure instanceof UnavailableException) {
+            err.println("ldfi: the coordinator is unavailable: " + failure.getMessage());
             return ExitCode.INCOMPLETE;
         }
         if (failure instanceof TargetException) {

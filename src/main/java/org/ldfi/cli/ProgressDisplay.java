@@ -4,6 +4,7 @@ import static org.ldfi.report.text.Formats.formatCount;
 import static org.ldfi.report.text.Formats.formatDuration;
 
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,6 +18,8 @@ import org.ldfi.report.text.Formats;
 
 /** Shows a running campaign: one line that is redrawn on a terminal, and occasional plain lines elsewhere. */
 final class ProgressDisplay implements AutoCloseable {
+    static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
+
     private static final String ERASE_LINE = "\r\033[K";
     private static final String DISABLE_WRAP = "\033[?7l";
     private static final String ENABLE_WRAP = "\033[?7h";
@@ -42,7 +45,7 @@ final class ProgressDisplay implements AutoCloseable {
 
     void update(CampaignStatus status) {
         CampaignSummary summary = status.getSummary();
-        if (!recentSummaries.isEmpty() && getSize(recentSummaries.getLast()) != getSize(summary)) {
+        if (!recentSummaries.isEmpty() && recentSummaries.getLast().getCurrentSize() != summary.getCurrentSize()) {
             nextPlainLineMs = 0;
         }
         recentSummaries.add(summary);
@@ -104,7 +107,7 @@ final class ProgressDisplay implements AutoCloseable {
                         current.getSolverJobCount() - earlier.getSolverJobCount(),
                         intervalMs));
         // Results open further tasks, so the estimate is a lower bound.
-        return "[" + formatDuration((double) current.getElapsedMs()) + "] size " + getSize(current) + "/"
+        return "[" + formatDuration((double) current.getElapsedMs()) + "] size " + current.getCurrentSize() + "/"
                 + current.getMaxFaults() + ", " + formatCount(current.getPendingCandidateCount(), "candidate") + ", "
                 + formatCount(current.getExperimentCount(), "experiment") + ", "
                 + formatCount(current.getConfirmedFindingCount(), "finding")
@@ -113,9 +116,5 @@ final class ProgressDisplay implements AutoCloseable {
 
     private static double estimateTimeMs(long openCount, long finishedCount, long intervalMs) {
         return finishedCount <= 0 ? 0 : (double) openCount * intervalMs / finishedCount;
-    }
-
-    private static int getSize(CampaignSummary summary) {
-        return summary.hasCompleteUpTo() ? Math.min(summary.getCompleteUpTo() + 1, summary.getMaxFaults()) : 0;
     }
 }

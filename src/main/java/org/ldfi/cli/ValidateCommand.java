@@ -84,8 +84,7 @@ final class ValidateCommand extends Subcommand {
                 "space",
                 "about " + CampaignSize.formatEstimate(size.countFaultSets()) + " sets of up to "
                         + formatCount(options.maxFaults(), "fault"));
-        double delayMs = (double) campaignOptions.getExperimentDelay().toMillis();
-        printField("cost", size.describeCost(spec.runsCommands() ? Math.max(delayMs, size.runMs()) : delayMs));
+        printField("cost", size.describeCost(spec, campaignOptions.getExperimentDelay()));
         if (!size.evidence().structured()) {
             printField("note", "the target does not promise structured evidence, so no set can be derived");
         }

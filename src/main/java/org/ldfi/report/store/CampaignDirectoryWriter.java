@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.FailingSet;
@@ -71,6 +72,15 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
             Stream<ExperimentRecord> experiments,
             Stream<FailingSet> failingSets,
             List<ByteString> lineageDeltas) {
+        writeResult(experiments, failingSets, lineageDeltas, () -> result);
+    }
+
+    /** As the other overload, for a result that is known only after the streams have been consumed. */
+    public void writeResult(
+            Stream<ExperimentRecord> experiments,
+            Stream<FailingSet> failingSets,
+            List<ByteString> lineageDeltas,
+            Supplier<CampaignResult> result) {
         Path resultFile = path.resolve(CampaignDirectory.RESULT_FILE);
         try {
             Files.deleteIfExists(resultFile);
@@ -80,7 +90,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         VersionedJson.writeLines(path.resolve(CampaignDirectory.EXPERIMENTS_FILE), experiments);
         FailingSetFile.write(path.resolve(CampaignDirectory.FAILING_SETS_FILE), failingSets);
         LineageFile.write(path.resolve(CampaignDirectory.LINEAGE_FILE), lineageDeltas);
-        VersionedJson.writeDocument(resultFile, result);
+        VersionedJson.writeDocument(resultFile, result.get());
     }
 
     @Override

@@ -1,0 +1,43 @@
+package org.ldfi.cli;
+
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.model.InputException;
+import org.ldfi.report.store.CampaignDirectoryWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "export",
+        description = "Write the output directory of a campaign that has ended, and exit as run would.")
+final class ExportCommand extends Subcommand {
+    @Parameters(paramLabel = "CAMPAIGN_ID", description = "The id that submit printed.")
+    private long campaignId;
+
+    @Mixin
+    private ClusterOption clusterOption;
+
+    @Mixin
+    private OutputOption outputOption;
+
+    @Override
+    public Integer call() {
+        try (ClusterConnection cluster = clusterOption.connect()) {
+            CampaignClient client = cluster.getClient();
+            CampaignStatus status = client.getStatus(campaignId);
+            if (!CampaignClient.hasEnded(status)) {
+                throw new IncompleteException("campaign " + campaignId + " is still running; wait for it or cancel it");
+            }
+            CampaignDefinition definition = client.getDefinition(campaignId);
+            try (CampaignDirectoryWriter writer = outputOption.openWriter(Manifests.createManifest(definition, null))) {
+                if (!writer.getManifest().submissionKey().equals(definition.getSubmissionKey())) {
+                    throw new InputException(writer.getDirectory().getPath()
+                            + ": the directory holds another campaign with the same options; choose another --output");
+                }
+                return CampaignOutput.publishResult(client, status, writer, getOut());
+            }
+        }
+    }
+}

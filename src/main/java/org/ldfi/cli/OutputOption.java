@@ -1,0 +1,49 @@
+package org.ldfi.cli;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignDirectoryWriter;
+import org.ldfi.report.store.CampaignManifest;
+import picocli.CommandLine.Option;
+
+/** The option that chooses a campaign's output directory. */
+final class OutputOption {
+    private static final Path DEFAULT_PARENT = Path.of("ldfi-output");
+    private static final int MAX_NAME_LENGTH = 40;
+
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "DIR",
+            description = "The output directory: new, empty or this campaign's. Default: a new one in ldfi-output.")
+    private @Nullable Path path;
+
+    CampaignDirectoryWriter openWriter(CampaignManifest manifest) {
+        return CampaignDirectoryWriter.open(path == null ? chooseDefaultPath(manifest) : path, manifest);
+    }
+
+    /** Returns the directory of an interrupted run of this campaign, or else the first unused NAME, NAME-2, ... */
+    private static Path chooseDefaultPath(CampaignManifest manifest) {
+        String baseName = manifest.targetSource()
+                .replaceAll("(?s).*/|\\.[A-Za-z]+\\b", "")
+                .replaceAll("[^A-Za-z0-9_]+", "-")
+                .replaceAll("^-|-$", "");
+        String name =
+                baseName.isEmpty() ? "campaign" : baseName.substring(0, Math.min(baseName.length(), MAX_NAME_LENGTH));
+        for (int number = 1; ; number++) {
+            Path candidate = DEFAULT_PARENT.resolve(number == 1 ? name : name + "-" + number);
+            if (!Files.exists(candidate) || holdsInterruptedRun(candidate, manifest)) {
+                return candidate;
+            }
+        }
+    }
+
+    private static boolean holdsInterruptedRun(Path candidate, CampaignManifest manifest) {
+        if (!CampaignDirectory.holdsCampaign(candidate)) {
+            return false;
+        }
+        CampaignDirectory directory = CampaignDirectory.open(candidate);
+        return !directory.hasResult() && directory.readManifest().identity().equals(manifest.identity());
+    }
+}

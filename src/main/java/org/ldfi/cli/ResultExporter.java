@@ -1,0 +1,184 @@
+package org.ldfi.cli;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.ProgressSample;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.Judgement;
+import org.ldfi.report.store.CampaignDirectoryWriter;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.ExperimentRecord;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.StopReason;
+import org.ldfi.report.store.StoreJson;
+import org.ldfi.report.store.Verdict;
+import org.ldfi.report.text.Formats;
+import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.Finding;
+import org.ldfi.solver.Purpose;
+import org.ldfi.solver.SearchOptions;
+
+/** Copies a campaign that has ended from its coordinator to its output directory. */
+final class ResultExporter {
+    private final CampaignClient client;
+    private final CampaignStatus status;
+    private final CampaignSummary summary;
+    private final SearchOptions options;
+    private final Path path;
+
+    private long injectedExperimentCount;
+    private long auditedSetCount;
+    private long runSetCount;
+    private long predictedSetCount;
+
+    private ResultExporter(CampaignClient client, CampaignStatus status, CampaignDirectoryWriter writer) {
+        this.client = client;
+        this.status = status;
+        this.summary = status.getSummary();
+        this.options = writer.getManifest().options();
+        this.path = writer.getDirectory().getPath();
+    }
+
+    static void exportResult(CampaignClient client, CampaignStatus status, CampaignDirectoryWriter writer) {
+        ResultExporter exporter = new ResultExporter(client, status, writer);
+        long campaignId = status.getSummary().getCampaignId();
+        List<ByteString> deltas = new ArrayList<>();
+        client.exportLineageDeltas(campaignId, deltas::add);
+        Stream<CountedExperiment> experiments = createStream(sink -> client.exportExperiments(campaignId, sink));
+        Stream<FailingSet> failingSets = createStream(sink -> client.exportFailingSets(campaignId, sink));
+        writer.writeResult(
+                experiments.map(exporter::countExperiment),
+                failingSets.map(exporter::countFailingSet),
+                deltas,
+                exporter::createResult);
+    }
+
+    /** Returns a stream that buffers nothing: its terminal operation calls {@code producer}. */
+    private static <T> Stream<T> createStream(Consumer<Consumer<T>> producer) {
+        return Stream.of(producer).mapMulti(Consumer::accept);
+    }
+
+    private ExperimentRecord countExperiment(CountedExperiment counted) {
+        Experiment experiment = counted.experiment();
+        Judgement judgement = counted.judgement();
+        injectedExperimentCount += experiment.faults().size() > 0 ? 1 : 0;
+        auditedSetCount += counted.purpose() == Purpose.AUDIT ? 1 : 0;
+        return new ExperimentRecord(
+                experiment.seed(),
+                experiment.request(),
+                experiment.faults(),
+                judgement.outcome(),
+                judgement.reason(),
+                counted.purpose(),
+                counted.round(),
+                StoreJson.formatDigest(judgement.evidenceDigest()));
+    }
+
+    private FailingSet countFailingSet(FailingSet set) {
+        if (set.predicted()) {
+            predictedSetCount++;
+        } else {
+            runSetCount++;
+        }
+        return set;
+    }
+
+    private CampaignResult createResult() {
+        Verdict verdict = getVerdict(summary);
+        if (verdict == Verdict.NO_BUG && options.maxFaults() > 0 && injectedExperimentCount == 0) {
+            throw CampaignSize.createNoPointsError(options);
+        }
+        List<String> notices = new ArrayList<>(status.getNoticesList());
+        if (!summary.getStopMessage().isEmpty() && !notices.contains(summary.getStopMessage())) {
+            notices.add(summary.getStopMessage());
+        }
+        return new CampaignResult(
+                verdict,
+                options.maxFaults(),
+                summary.hasCompleteUpTo() ? summary.getCompleteUpTo() : null,
+                getStopReason(summary),
+                createScope(),
+                summary.getExperimentCount(),
+                summary.getRoundCount(),
+                summary.getRequestClassCount(),
+                new CampaignResult.SetCounts(runSetCount, predictedSetCount, auditedSetCount),
+                Instant.ofEpochMilli(summary.getSubmittedAtEpochMs()),
+                summary.getElapsedMs(),
+                status.getPromisesList(),
+                notices,
+                CampaignClient.decodeFindings(status).stream()
+                        .map(this::convertFinding)
+                        .toList(),
+                client.exportProgress(summary.getCampaignId()).stream()
+                        .map(ResultExporter::convertSample)
+                        .toList());
+    }
+
+    /** Returns the verdict of a campaign that has ended. */
+    static Verdict getVerdict(CampaignSummary summary) {
+        return Verdict.valueOf(summary.getVerdict().name().substring("VERDICT_".length()));
+    }
+
+    /** Returns the stop reason of a campaign that has ended. */
+    static StopReason getStopReason(CampaignSummary summary) {
+        return StopReason.valueOf(summary.getStopReason().name().substring("STOP_REASON_".length()));
+    }
+
+    private CampaignResult.Scope createScope() {
+        List<FaultKind> kinds = options.filter().kinds();
+        return new CampaignResult.Scope(
+                summary.getTargetName(),
+                summary.getTargetDigest(),
+                summary.getTargetVersion().isEmpty() ? null : summary.getTargetVersion(),
+                options.seeds(),
+                options.requests().size(),
+                kinds.stream().map(FaultKind::getLabel).toList(),
+                Arrays.stream(FaultKind.values())
+                        .filter(kind -> !kinds.contains(kind))
+                        .map(FaultKind::getLabel)
+                        .toList(),
+                options.filter().include(),
+                options.filter().exclude(),
+                options.maxCrashes(),
+                options.classBy(),
+                StoreJson.toLabel(SearchOptions.Mode.valueOf(summary.getSearchMode())));
+    }
+
+    private FindingRecord convertFinding(Finding finding) {
+        int affectedRequestCount = finding.affectedRequests().cardinality();
+        return new FindingRecord(
+                finding.id(),
+                finding.judgement().outcome(),
+                finding.judgement().reason(),
+                finding.cause(),
+                finding.experiment().faults(),
+                finding.experiment().seed(),
+                finding.experiment().request(),
+                finding.requestIndex(),
+                finding.faultSetCount(),
+                affectedRequestCount,
+                (double) affectedRequestCount / options.requests().size(),
+                StoreJson.formatDigest(finding.judgement().evidenceDigest()),
+                "ldfi replay " + Formats.quotePath(path.toAbsolutePath()) + " " + finding.id());
+    }
+
+    private static CampaignResult.ProgressSample convertSample(ProgressSample sample) {
+        return new CampaignResult.ProgressSample(
+                sample.getElapsedMs(),
+                sample.hasCompleteUpTo() ? sample.getCompleteUpTo() : null,
+                sample.getPendingCandidateCount(),
+                sample.getExperimentCount(),
+                sample.getConfirmedFindingCount());
+    }
+}

@@ -1,0 +1,50 @@
+package org.ldfi.cli;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.model.InputException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "submit", description = "Submit a campaign to a cluster, and print its id.")
+final class SubmitCommand extends Subcommand {
+    @Mixin
+    private ClusterOption clusterOption;
+
+    @Option(
+            names = "--key",
+            paramLabel = "KEY",
+            description = "The submission's identity: a repeated key gives the first campaign. Default: a random one.")
+    private @Nullable String submissionKey;
+
+    @Option(names = "--resume", description = "Continue the campaign of --key, with the budgets of this command.")
+    private boolean resumes;
+
+    @Mixin
+    private SubmissionOptions submissionOptions;
+
+    @Override
+    public Integer call() {
+        if (resumes && submissionKey == null) {
+            throw new InputException("--resume needs the --key of the campaign to continue");
+        }
+        try (ClusterConnection cluster = clusterOption.connect()) {
+            CampaignDefinition definition = submissionOptions.createClusterDefinition(cluster, List.of(), getErr());
+            if (submissionKey != null) {
+                definition =
+                        definition.toBuilder().setSubmissionKey(submissionKey).build();
+            }
+            SubmitReply reply = resumes
+                    ? cluster.getClient().submitOrResume(definition)
+                    : cluster.getClient().submit(definition);
+            if (!reply.getCreated() && submissionKey != null) {
+                getErr().println("The key already names this campaign.");
+            }
+            getOut().println(reply.getCampaignId());
+            return ExitCode.OK;
+        }
+    }
+}
