@@ -1,5 +1,8 @@
 package org.ldfi.cli;
 
+import org.ldfi.cli.cluster.ClusterCommand;
+import org.ldfi.cli.cluster.CoordinatorCommand;
+import org.ldfi.cli.cluster.WorkerCommand;
 import org.ldfi.cli.mesh.MeshCommand;
 import org.ldfi.cli.report.CompareCommand;
 import org.ldfi.cli.report.ReportCommand;
@@ -40,6 +43,9 @@ import picocli.CommandLine.ScopeType;
             WaitCommand.class,
             CancelCommand.class,
             ExportCommand.class,
+            ClusterCommand.class,
+            CoordinatorCommand.class,
+            WorkerCommand.class,
             CompletionCommand.class,
             HelpCommand.class,
         })

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.ldfi.campaign.UnavailableException;
+import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.CoordinatorAddress;
 import org.ldfi.cluster.proto.DiscoveryGrpc;
 import org.ldfi.cluster.proto.NodeState;
@@ -18,6 +19,7 @@ import org.ldfi.cluster.proto.NodeStateRequest;
 import org.ldfi.cluster.rpc.Rpc;
 import org.ldfi.cluster.rpc.Transport;
 import org.ldfi.cluster.tls.Credentials;
+import org.ldfi.cluster.tls.Role;
 
 /** One channel to each of some coordinators. */
 public final class CoordinatorChannels implements AutoCloseable {
@@ -25,6 +27,11 @@ public final class CoordinatorChannels implements AutoCloseable {
 
     public CoordinatorChannels(Collection<CoordinatorAddress> addresses, Credentials credentials) {
         addresses.forEach(address -> channels.put(address.name(), Transport.openChannel(address, credentials)));
+    }
+
+    /** Opens a channel to every coordinator of {@code directory}. */
+    public static CoordinatorChannels open(ClusterDirectory directory, Role role) {
+        return new CoordinatorChannels(directory.readConfig().coordinators(), directory.loadCredentials(role));
     }
 
     public Set<String> getNames() {

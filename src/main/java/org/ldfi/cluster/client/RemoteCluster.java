@@ -26,8 +26,7 @@ public final class RemoteCluster implements AutoCloseable {
     }
 
     public static RemoteCluster connect(ClusterDirectory directory, Role role) {
-        return new RemoteCluster(
-                new CoordinatorChannels(directory.readConfig().coordinators(), directory.loadCredentials(role)));
+        return new RemoteCluster(CoordinatorChannels.open(directory, role));
     }
 
     public ClientService getClient() {

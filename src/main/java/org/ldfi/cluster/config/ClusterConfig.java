@@ -12,6 +12,7 @@ import org.ldfi.model.InputException;
  * @param workerCount the number of worker processes that {@code cluster up} starts
  * @param workerSlots the number of workers in each worker process
  * @param minWorkers the initial {@code min_workers}; the log holds the current value
+ * @param snapshotThresholdBytes the least growth of the log between two snapshots
  */
 public record ClusterConfig(
         int formatVersion,
@@ -19,38 +20,44 @@ public record ClusterConfig(
         List<CoordinatorAddress> coordinators,
         int workerCount,
         int workerSlots,
-        int minWorkers) {
+        int minWorkers,
+        long snapshotThresholdBytes) {
     public static final int FORMAT_VERSION = 1;
     public static final int MAX_WORKER_COUNT = 10_000;
+    public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 64 << 20;
+    private static final long MIN_SNAPSHOT_THRESHOLD_BYTES = 4096;
     private static final Set<Integer> COORDINATOR_COUNTS = Set.of(1, 3, 5, 7);
 
     public ClusterConfig {
         if (formatVersion != FORMAT_VERSION) {
-            throw new IllegalArgumentException("format_version is " + formatVersion + ", expected " + FORMAT_VERSION);
+            throw new InputException("format_version is " + formatVersion + ", expected " + FORMAT_VERSION);
         }
         coordinators = List.copyOf(coordinators);
         checkCoordinatorCount(coordinators.size());
         checkDistinct(coordinators);
         if (workerCount < 0 || workerSlots < 1 || (long) workerCount * workerSlots > MAX_WORKER_COUNT) {
-            throw new IllegalArgumentException("%d worker processes with %d slots each; expected 0 to %d workers in all"
+            throw new InputException("%d worker processes with %d slots each; expected 0 to %d workers in all"
                     .formatted(workerCount, workerSlots, MAX_WORKER_COUNT));
         }
         if (minWorkers < 0) {
-            throw new IllegalArgumentException("min_workers is " + minWorkers + ", expected at least 0");
+            throw new InputException("min_workers is " + minWorkers + ", expected at least 0");
+        }
+        if (snapshotThresholdBytes < MIN_SNAPSHOT_THRESHOLD_BYTES) {
+            throw new InputException("snapshot_threshold_bytes is " + snapshotThresholdBytes + ", expected at least "
+                    + MIN_SNAPSHOT_THRESHOLD_BYTES);
         }
     }
 
     public static void checkCoordinatorCount(int count) {
         if (!COORDINATOR_COUNTS.contains(count)) {
-            throw new IllegalArgumentException(count + " coordinators; expected 1, 3, 5 or 7");
+            throw new InputException(count + " coordinators; expected 1, 3, 5 or 7");
         }
     }
 
     /** Checks that {@code name} is safe as a file name. */
-    public static void checkNodeName(String name) {
+    public static void checkName(String name) {
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
-            throw new IllegalArgumentException(
-                    "node name '" + name + "' must be 1 to 100 letters, digits, '.', '_' or '-'");
+            throw new InputException("the name '" + name + "' must be 1 to 100 letters, digits, '.', '_' or '-'");
         }
     }
 
@@ -63,7 +70,7 @@ public record ClusterConfig(
                     coordinator.formatAddress(coordinator.raftPort()),
                     coordinator.formatAddress(coordinator.metricsPort()))) {
                 if (!values.add(value)) {
-                    throw new IllegalArgumentException(value + " is listed twice");
+                    throw new InputException(value + " is listed twice");
                 }
             }
         }
@@ -102,10 +109,7 @@ public record ClusterConfig(
         List<CoordinatorAddress> replaced = coordinators.stream()
                 .map(coordinator -> coordinator.name().equals(replacement.name()) ? replacement : coordinator)
                 .toList();
-        return new ClusterConfig(formatVersion, clusterId, replaced, workerCount, workerSlots, minWorkers);
-    }
-
-    public ClusterConfig withWorkers(int count, int slots, int minimum) {
-        return new ClusterConfig(formatVersion, clusterId, coordinators, count, slots, minimum);
+        return new ClusterConfig(
+                formatVersion, clusterId, replaced, workerCount, workerSlots, minWorkers, snapshotThresholdBytes);
     }
 }

@@ -61,8 +61,8 @@ public record ClusterDirectory(Path root) {
         return root.resolve("cluster.json");
     }
 
-    public Path getTargetsFile() {
-        return root.resolve("targets.json");
+    Path getTargetsDirectory() {
+        return root.resolve("targets");
     }
 
     public Path getTlsDirectory() {
@@ -73,11 +73,19 @@ public record ClusterDirectory(Path root) {
         return root.resolve("nodes").resolve(nodeName);
     }
 
-    public Path getLogFile(String nodeName) {
-        return root.resolve("logs").resolve(nodeName + ".log");
+    public Path getLogDirectory() {
+        return root.resolve("logs");
     }
 
-    /** Returns the directory for pid files and the jar that local nodes run. */
+    public Path getLogFile(String nodeName) {
+        return getLogDirectory().resolve(nodeName + ".log");
+    }
+
+    public Path getHistoryFile(String workerName) {
+        return getLogDirectory().resolve(workerName + ".history.jsonl");
+    }
+
+    /** Returns the directory for pid files and the class archive of local nodes. */
     public Path getRunDirectory() {
         return root.resolve("run");
     }

@@ -1,5 +1,7 @@
 package org.ldfi.cluster.config;
 
+import org.ldfi.model.InputException;
+
 /**
  * A coordinator's name and the ports that it listens on.
  *
@@ -12,14 +14,18 @@ public record CoordinatorAddress(String name, String host, int port, int raftPor
     private static final int MAX_PORT = 65535;
 
     public CoordinatorAddress {
-        ClusterConfig.checkNodeName(name);
+        ClusterConfig.checkName(name);
         if (!host.matches("[A-Za-z0-9._:-]+")) {
-            throw new IllegalArgumentException("host '" + host + "' of " + name + " is not a host name or IP address");
+            throw new InputException("host '" + host + "' of " + name + " is not a host name or IP address");
         }
         for (int value : new int[] {port, raftPort, metricsPort}) {
-            if (value < 1 || value > MAX_PORT) {
-                throw new IllegalArgumentException("port " + value + " of " + name + " is outside 1.." + MAX_PORT);
-            }
+            checkPort(name, value);
+        }
+    }
+
+    public static void checkPort(String nodeName, int port) {
+        if (port < 1 || port > MAX_PORT) {
+            throw new InputException("port " + port + " of " + nodeName + " is outside 1.." + MAX_PORT);
         }
     }
 

@@ -1,0 +1,16 @@
+package org.ldfi.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** The parent of the commands that administer a cluster. */
+@Command(
+        name = "cluster",
+        description = "Create, start, inspect and repair a cluster.",
+        subcommands = {
+            UpCommand.class,
+            ClusterStatusCommand.class,
+            DownCommand.class,
+            ClusterInitCommand.class,
+            RegisterTargetCommand.class,
+        })
+public final class ClusterCommand {}

@@ -1,0 +1,32 @@
+package org.ldfi.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.node.CoordinatorNode;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one coordinator. */
+@Command(name = "coordinator", description = "Run one coordinator of a cluster, in the foreground.")
+public final class CoordinatorCommand extends NodeCommand {
+    @Option(
+            names = "--bind",
+            paramLabel = "ADDRESS",
+            description = "The address to listen on, such as 0.0.0.0. Default: the coordinator's host in cluster.json.")
+    private @Nullable String bindHost;
+
+    @Override
+    void checkName(ClusterConfig config, String nodeName) {
+        config.getCoordinator(nodeName);
+    }
+
+    @Override
+    void runNode(ClusterDirectory directory, String nodeName, Path nodeDirectory, CountDownLatch stop)
+            throws IOException, InterruptedException {
+        new CoordinatorNode(directory, nodeName, nodeDirectory, bindHost).run(stop);
+    }
+}

@@ -1,0 +1,64 @@
+package org.ldfi.cli.cluster;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.PidFile;
+import picocli.CommandLine.Option;
+
+/** A command that runs one node in the foreground. SIGTERM and SIGINT shut it down cleanly. */
+abstract class NodeCommand extends DirectoryCommand {
+    private static final long SHUTDOWN_TIMEOUT_S = 8;
+
+    @Option(names = "--name", required = true, paramLabel = "NAME", description = "The node's name.")
+    private String name;
+
+    @Option(names = "--data-dir", paramLabel = "DIR", description = "The node's data. Default: DIR/nodes/NAME.")
+    private @Nullable Path dataDirectory;
+
+    @Override
+    final int run(ClusterDirectory directory) throws IOException, InterruptedException {
+        ClusterConfig.checkName(name);
+        checkName(directory.readConfig(), name);
+        configureLogging();
+        CountDownLatch stop = new CountDownLatch(1);
+        CountDownLatch stopped = new CountDownLatch(1);
+        try (Closeable unused = new PidFile(directory, name).acquire()) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndAwait(stop, stopped)));
+            runNode(directory, name, dataDirectory == null ? directory.getDataDirectory(name) : dataDirectory, stop);
+        } finally {
+            stopped.countDown();
+        }
+        return ExitCode.OK;
+    }
+
+    abstract void checkName(ClusterConfig config, String nodeName);
+
+    abstract void runNode(ClusterDirectory directory, String nodeName, Path nodeDirectory, CountDownLatch stop)
+            throws IOException, InterruptedException;
+
+    private static void configureLogging() {
+        String prefix = "org.slf4j.simpleLogger.";
+        System.getProperties().putIfAbsent(prefix + "showDateTime", "true");
+        System.getProperties().putIfAbsent(prefix + "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+        System.getProperties().putIfAbsent(prefix + "showThreadName", "false");
+        System.getProperties().putIfAbsent(prefix + "showShortLogName", "true");
+        System.getProperties().putIfAbsent(prefix + "log.org.ldfi", "info");
+        System.getProperties().putIfAbsent(prefix + "log.org.apache.ratis", "warn");
+    }
+
+    private static void stopAndAwait(CountDownLatch stop, CountDownLatch stopped) {
+        stop.countDown();
+        try {
+            var unused = stopped.await(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package org.ldfi.cluster.launch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.campaign.proto.ClusterStatus;
+import org.ldfi.campaign.proto.ClusterStatusRequest;
+import org.ldfi.campaign.proto.WorkerState;
+import org.ldfi.campaign.proto.WorkerStatus;
+import org.ldfi.cluster.client.CoordinatorChannels;
+import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.config.PidFile;
+import org.ldfi.cluster.launch.ClusterReport.Node;
+import org.ldfi.cluster.node.WorkerNode;
+import org.ldfi.cluster.proto.CampaignsGrpc;
+import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.NodeStateRequest;
+import org.ldfi.cluster.proto.Phase;
+import org.ldfi.cluster.raft.Blockers;
+import org.ldfi.cluster.raft.RejoinRule;
+import org.ldfi.cluster.rpc.Rpc;
+
+/** Combines each coordinator's own state, the leader's view and the local pid files into a report. */
+public final class ClusterInspector {
+    /** It includes the first TLS handshake of a JVM that has just started. */
+    static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ClusterDirectory directory;
+    private final ClusterConfig config;
+    private final Set<Blocker> blockers = new LinkedHashSet<>();
+    private final List<Node> nodes = new ArrayList<>();
+
+    private ClusterInspector(ClusterDirectory directory) {
+        this.directory = directory;
+        this.config = directory.readConfig();
+    }
+
+    public static ClusterReport inspect(ClusterDirectory directory, CoordinatorChannels channels) {
+        return new ClusterInspector(directory).createReport(channels);
+    }
+
+    static List<NodeState> fetchStates(CoordinatorChannels channels) {
+        return channels.fetchStates(NodeStateRequest.getDefaultInstance(), ANSWER_TIMEOUT)
+                .join();
+    }
+
+    static Optional<NodeState> findLeader(List<NodeState> states) {
+        return states.stream().filter(NodeState::getLeader).max(RejoinRule.LOG_ORDER);
+    }
+
+    private ClusterReport createReport(CoordinatorChannels channels) {
+        List<NodeState> states = fetchStates(channels);
+        Optional<NodeState> leader = findLeader(states);
+        ClusterStatus status = leader.map(state -> Rpc.call(
+                                channels.getChannel(state.getName()),
+                                CampaignsGrpc.getGetClusterStatusMethod(),
+                                ClusterStatusRequest.getDefaultInstance(),
+                                ANSWER_TIMEOUT)
+                        .exceptionally(failure -> null)
+                        .join())
+                .orElse(null);
+        for (CoordinatorAddress address : config.coordinators()) {
+            Optional<NodeState> state = states.stream()
+                    .filter(node -> node.getName().equals(address.name()))
+                    .findFirst();
+            addCoordinator(address, state.orElse(null), status != null && state.equals(leader));
+        }
+        if (status == null) {
+            blockers.add(Blockers.create(
+                    "no coordinator leads",
+                    "start or reconnect a majority of the coordinators, and wait for an election"));
+        } else {
+            blockers.addAll(status.getBlockersList());
+        }
+        addWorkers(status);
+        return new ClusterReport(
+                ClusterReport.FORMAT_VERSION,
+                blockers.isEmpty() ? "healthy" : "degraded",
+                blockers.stream()
+                        .map(blocker -> new ClusterReport.Problem(blocker.getReason(), blocker.getRemedy()))
+                        .toList(),
+                status == null ? null : status.getTerm(),
+                status == null ? null : status.getMinWorkers(),
+                status == null ? null : status.getLiveWorkerCount(),
+                status == null ? null : status.getRunningCampaignCount(),
+                nodes);
+    }
+
+    private void addCoordinator(CoordinatorAddress address, @Nullable NodeState state, boolean isLeader) {
+        String name = address.name();
+        String hostAndPort = address.formatAddress(address.port());
+        if (state == null) {
+            blockers.add(Blockers.forUnreachable(name));
+            Long pid = findLocalPid(name);
+            String dataDirectory = directory.getDataDirectory(name).toString();
+            nodes.add(new Node(
+                    name, "coordinator", "unreachable", pid, false, dataDirectory, hostAndPort, null, null, null));
+            return;
+        }
+        Blockers.find(state, config.describeMembership()).ifPresent(blockers::add);
+        boolean isActive = state.getPhase() == Phase.PHASE_ACTIVE;
+        boolean hasLog = state.getPhase() != Phase.PHASE_STARTING;
+        nodes.add(new Node(
+                name,
+                "coordinator",
+                isActive ? "active" : "rejoining",
+                state.getPid(),
+                isLeader,
+                state.getDataDirectory(),
+                hostAndPort,
+                hasLog ? state.getTerm() : null,
+                hasLog ? state.getLastEntry().getIndex() : null,
+                isActive ? state.getCommitIndex() : null));
+    }
+
+    private void addWorkers(@Nullable ClusterStatus status) {
+        Map<String, WorkerStatus> workers = new LinkedHashMap<>();
+        config.listWorkerNames().forEach(name -> workers.put(name, WorkerStatus.getDefaultInstance()));
+        if (status != null) {
+            status.getWorkersList().forEach(worker -> workers.put(worker.getWorkerId(), worker));
+        }
+        workers.forEach((name, worker) -> addWorker(name, worker, status != null));
+    }
+
+    private void addWorker(String name, WorkerStatus worker, boolean hasLeader) {
+        Long localPid = findLocalPid(name);
+        String reportedPid = worker.getLabelsOrDefault(WorkerNode.PID_LABEL, "");
+        boolean isLive = worker.getState() == WorkerState.WORKER_STATE_LIVE;
+        String state = worker.getState().name().replace("WORKER_STATE_", "").toLowerCase(Locale.ROOT);
+        Long pid = localPid;
+        if (worker.getState() == WorkerState.WORKER_STATE_UNSPECIFIED) {
+            state = hasLeader ? "absent" : "unknown";
+        } else if (isLive && new PidFile(directory, name).exists() && !reportedPid.equals(String.valueOf(localPid))) {
+            // The leader has not yet noticed that this process has ended.
+            state = "silent";
+            blockers.add(Blockers.create(name + " has stopped", "run 'ldfi cluster up', or wait for its eviction"));
+        } else if (isLive && pid == null && reportedPid.matches("\\d{1,18}")) {
+            pid = Long.valueOf(reportedPid);
+        }
+        String dataDirectory = worker.getLabelsOrDefault(
+                WorkerNode.DATA_DIRECTORY_LABEL,
+                directory.getDataDirectory(name).toString());
+        nodes.add(new Node(name, "worker", state, pid, false, dataDirectory, null, null, null, null));
+    }
+
+    private @Nullable Long findLocalPid(String name) {
+        OptionalLong pid = new PidFile(directory, name).findPid();
+        return pid.isPresent() ? pid.getAsLong() : null;
+    }
+}

@@ -1,0 +1,86 @@
+package org.ldfi.cluster.launch;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import org.ldfi.model.InputException;
+
+/** The heap limits of the local nodes, in MiB. A JVM starts small and grows towards its limit only if it must. */
+public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
+    /** Metaspace, compiled code, thread stacks and network buffers. */
+    private static final long COORDINATOR_OVERHEAD_MIB = 384;
+
+    private static final long WORKER_OVERHEAD_MIB = 128;
+    private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
+    private static final long MAX_COORDINATOR_HEAP_MIB = 8192;
+    private static final long MIN_WORKER_HEAP_MIB = 128;
+    private static final long MIN_HEAP_PER_SLOT_MIB = 16;
+    private static final long MAX_HEAP_PER_SLOT_MIB = 4096;
+    private static final long YOUNG_GENERATION_MIB = 48;
+
+    /** The nodes' share of the machine's memory, and the coordinators' share of that. */
+    private static final double MEMORY_FRACTION = 0.85;
+
+    private static final double COORDINATOR_FRACTION = 0.2;
+
+    /** Returns the memory of this machine or container. */
+    public static long getMachineMemoryMib() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    }
+
+    /** Divides {@code memoryMib} among the nodes, or throws {@link InputException} if they cannot fit. */
+    public static JvmSizing fit(long memoryMib, int coordinatorCount, int workerCount, int workerSlots) {
+        long budgetMib = (long) (memoryMib * MEMORY_FRACTION);
+        long minWorkerMib = MIN_WORKER_HEAP_MIB + MIN_HEAP_PER_SLOT_MIB * (workerSlots - 1) + WORKER_OVERHEAD_MIB;
+        long minCoordinatorMib = MIN_COORDINATOR_HEAP_MIB + COORDINATOR_OVERHEAD_MIB;
+        long neededMib = coordinatorCount * minCoordinatorMib + workerCount * minWorkerMib;
+        if (neededMib > budgetMib) {
+            throw new InputException(
+                    ("%d coordinators and %d workers need at least %d MiB, but %d of this machine's %d MiB"
+                                    + " are available to them, enough for %d workers; use fewer --workers with more --slots")
+                            .formatted(
+                                    coordinatorCount,
+                                    workerCount,
+                                    neededMib,
+                                    budgetMib,
+                                    memoryMib,
+                                    Math.max(0, budgetMib - coordinatorCount * minCoordinatorMib) / minWorkerMib));
+        }
+        long spareMib = budgetMib - neededMib;
+        long coordinatorHeapMib = Math.min(
+                MAX_COORDINATOR_HEAP_MIB,
+                MIN_COORDINATOR_HEAP_MIB + (long) (spareMib * COORDINATOR_FRACTION) / Math.max(1, coordinatorCount));
+        long workersMib = budgetMib - coordinatorCount * (coordinatorHeapMib + COORDINATOR_OVERHEAD_MIB);
+        return new JvmSizing(
+                coordinatorHeapMib,
+                Math.min(
+                        MAX_HEAP_PER_SLOT_MIB * workerSlots,
+                        workersMib / Math.max(1, workerCount) - WORKER_OVERHEAD_MIB));
+    }
+
+    List<String> listCoordinatorOptions() {
+        return List.of(
+                "-Xmx" + coordinatorHeapMib + "m",
+                "-Xms512m",
+                "-XX:+UseG1GC",
+                // Pauses must stay well below the election timeout.
+                "-XX:MaxGCPauseMillis=50",
+                "-XX:MaxNewSize=384m",
+                "-XX:ActiveProcessorCount=" + Math.min(8, Runtime.getRuntime().availableProcessors()),
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+ExitOnOutOfMemoryError");
+    }
+
+    List<String> listWorkerOptions(int workerSlots) {
+        long youngMib = Math.min(YOUNG_GENERATION_MIB * workerSlots, workerHeapMib / 3);
+        return List.of(
+                "-Xmx" + workerHeapMib + "m",
+                "-Xms" + 2 * youngMib + "m",
+                "-Xmn" + youngMib + "m",
+                "-XX:+UseSerialGC",
+                // Sizes the compiler and I/O thread pools for the worker's share of the machine.
+                "-XX:ActiveProcessorCount="
+                        + Math.min(workerSlots + 1, Runtime.getRuntime().availableProcessors()),
+                "-XX:+PerfDisableSharedMem");
+    }
+}

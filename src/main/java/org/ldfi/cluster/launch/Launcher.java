@@ -1,0 +1,139 @@
+package org.ldfi.cluster.launch;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.ldfi.cluster.client.CoordinatorChannels;
+import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.config.PidFile;
+import org.ldfi.model.InputException;
+
+/** Starts the nodes of a cluster directory on this machine. */
+public final class Launcher {
+    private static final String MAIN_CLASS = "org.ldfi.cli.Main";
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final int LOG_TAIL_LINE_COUNT = 5;
+
+    private final ClusterDirectory directory;
+    private final ClusterConfig config;
+    private final Options options;
+    private final Map<String, Long> startedPids = new LinkedHashMap<>();
+
+    /** The JVM options follow the computed ones, and so override them. */
+    public record Options(
+            JvmSizing sizing, List<String> coordinatorJvmOptions, List<String> workerJvmOptions, boolean hasHistory) {}
+
+    public Launcher(ClusterDirectory directory, Options options) {
+        this.directory = directory;
+        this.config = directory.readConfig();
+        this.options = options;
+    }
+
+    /** Returns the coordinators whose host is this machine. */
+    public static List<String> listLocalCoordinators(ClusterConfig config) {
+        return config.coordinators().stream()
+                .filter(address -> Addresses.canBind(address.host(), 0))
+                .map(CoordinatorAddress::name)
+                .toList();
+    }
+
+    /** Starts each local node that is not running, and returns how many it started. */
+    public int startMissingNodes() throws IOException {
+        for (String name : listLocalCoordinators(config)) {
+            if (!isRunning(name)) {
+                List<String> command = new ArrayList<>();
+                addJava(command, options.sizing().listCoordinatorOptions(), options.coordinatorJvmOptions());
+                command.addAll(List.of("coordinator", "--dir", directory.root().toString(), "--name", name));
+                startedPids.putAll(ProcessGroup.start(directory, Map.of(name, command)));
+            }
+        }
+        Map<String, List<String>> workerCommands = new LinkedHashMap<>();
+        for (String name : config.listWorkerNames()) {
+            if (!isRunning(name)) {
+                workerCommands.put(name, createWorkerCommand(name));
+            }
+        }
+        startedPids.putAll(ProcessGroup.start(directory, workerCommands));
+        return startedPids.size();
+    }
+
+    private List<String> createWorkerCommand(String name) {
+        // Busy workers must not delay the coordinators' heartbeats.
+        List<String> command = new ArrayList<>(List.of("nice", "-n", "15"));
+        addJava(command, options.sizing().listWorkerOptions(config.workerSlots()), options.workerJvmOptions());
+        command.addAll(List.of("worker", "--dir", directory.root().toString(), "--name", name));
+        if (options.hasHistory()) {
+            command.addAll(List.of("--history", directory.getHistoryFile(name).toString()));
+        }
+        return command;
+    }
+
+    private static void addJava(List<String> command, List<String> sizingOptions, List<String> userOptions) {
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(sizingOptions);
+        command.addAll(userOptions);
+        String classPath = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+        command.addAll(List.of("-cp", classPath, MAIN_CLASS));
+    }
+
+    private boolean isRunning(String name) {
+        return new PidFile(directory, name).findPid().isPresent();
+    }
+
+    /** Returns the first report in which every worker of the directory has joined and a leader answers. */
+    public ClusterReport awaitNodes(CoordinatorChannels channels, Duration timeout, boolean mustBeHealthy)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            List<String> exitedNames = listExitedNames();
+            ClusterReport report = ClusterInspector.inspect(directory, channels);
+            for (String name : exitedNames) {
+                if (!report.isRetired(name)) {
+                    throw new InputException(
+                            name + " exited; " + directory.getLogFile(name) + " ends with:\n" + readLogTail(name));
+                }
+            }
+            if (isReady(report, mustBeHealthy) || System.nanoTime() > deadlineNanos) {
+                return report;
+            }
+            Thread.sleep(POLL_INTERVAL_MS);
+        }
+    }
+
+    public boolean isReady(ClusterReport report, boolean mustBeHealthy) {
+        List<String> workerNames = config.listWorkerNames();
+        return (mustBeHealthy ? report.isHealthy() : report.term() != null)
+                && report.nodes().stream()
+                        .filter(node -> workerNames.contains(node.name()))
+                        .allMatch(node ->
+                                node.state().equals("live") || node.state().equals("retired"));
+    }
+
+    /** A node that exits with a leader present may be a retired worker, which the report then shows. */
+    private List<String> listExitedNames() {
+        return startedPids.entrySet().stream()
+                .filter(started -> ProcessHandle.of(started.getValue()).isEmpty() && !isRunning(started.getKey()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private String readLogTail(String name) throws IOException {
+        List<String> lines = new String(Files.readAllBytes(directory.getLogFile(name)), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+    }
+}

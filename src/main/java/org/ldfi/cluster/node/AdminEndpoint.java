@@ -1,0 +1,65 @@
+package org.ldfi.cluster.node;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.ldfi.campaign.UnavailableException;
+import org.ldfi.cluster.proto.AdminGrpc;
+import org.ldfi.cluster.proto.CopyRequest;
+import org.ldfi.cluster.proto.LogPart;
+import org.ldfi.cluster.proto.RecoverReply;
+import org.ldfi.cluster.proto.RecoverRequest;
+import org.ldfi.cluster.raft.Replica;
+import org.ldfi.cluster.rpc.Rpc;
+
+/** Serves copies of the log, and accepts an operator's recovery. */
+final class AdminEndpoint extends AdminGrpc.AdminImplBase {
+    private final Supplier<Replica> replica;
+    private final Consumer<RecoverRequest> recoveryListener;
+
+    /** {@code replica} throws while the coordinator is not active. */
+    AdminEndpoint(Supplier<Replica> replica, Consumer<RecoverRequest> recoveryListener) {
+        this.replica = replica;
+        this.recoveryListener = recoveryListener;
+    }
+
+    @Override
+    public void copyLog(CopyRequest request, StreamObserver<LogPart> observer) {
+        var stream = (ServerCallStreamObserver<LogPart>) observer;
+        Semaphore streamEvents = new Semaphore(0);
+        stream.setOnReadyHandler(streamEvents::release);
+        stream.setOnCancelHandler(streamEvents::release);
+        Thread thread = new Thread(() -> upload(request, stream, streamEvents), "ldfi-copy");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private void upload(CopyRequest request, ServerCallStreamObserver<LogPart> stream, Semaphore streamEvents) {
+        try {
+            replica.get().upload(request, part -> {
+                while (!stream.isReady()) {
+                    if (stream.isCancelled()) {
+                        throw new UnavailableException("the copy was cancelled");
+                    }
+                    streamEvents.acquireUninterruptibly();
+                }
+                stream.onNext(part);
+            });
+            stream.onCompleted();
+        } catch (IOException | RuntimeException e) {
+            // Ratis reports a log that is closed or compacted during the copy with several exception types.
+            stream.onError(
+                    Rpc.toStatus(new UnavailableException(e.toString(), e)).asException());
+        }
+    }
+
+    @Override
+    public void recover(RecoverRequest request, StreamObserver<RecoverReply> observer) {
+        recoveryListener.accept(request);
+        Rpc.respond(observer, CompletableFuture.completedFuture(RecoverReply.getDefaultInstance()));
+    }
+}

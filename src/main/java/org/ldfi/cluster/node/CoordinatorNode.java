@@ -1,0 +1,111 @@
+package org.ldfi.cluster.node;
+
+import io.grpc.Server;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.cluster.client.CoordinatorChannels;
+import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.Phase;
+import org.ldfi.cluster.raft.Blockers;
+import org.ldfi.cluster.raft.Member;
+import org.ldfi.cluster.rpc.Transport;
+import org.ldfi.cluster.store.LogStore;
+import org.ldfi.cluster.tls.Credentials;
+import org.ldfi.cluster.tls.Role;
+import org.ldfi.model.InputException;
+
+/**
+ * A coordinator process.
+ *
+ * @param bindHost the address to listen on; null means the coordinator's host in the connection file
+ */
+public record CoordinatorNode(
+        ClusterDirectory directory,
+        String name,
+        Path dataDirectory,
+        @Nullable String bindHost) {
+    static final int FAILURE_EXIT_CODE = 4;
+
+    /** Serves until {@code stop} is counted down. */
+    public void run(CountDownLatch stop) throws IOException, InterruptedException {
+        ClusterConfig config = directory.readConfig();
+        CoordinatorAddress address = config.getCoordinator(name);
+        String host = bindHost == null ? address.host() : bindHost;
+        Credentials credentials = directory.loadCredentials(Role.COORDINATOR);
+        List<CoordinatorAddress> peerAddresses = config.coordinators().stream()
+                .filter(peer -> !peer.equals(address))
+                .toList();
+        try (LogStore store = new LogStore(dataDirectory, config);
+                CoordinatorChannels peers = new CoordinatorChannels(peerAddresses, credentials);
+                MetricsServer metrics =
+                        new MetricsServer(new InetSocketAddress(host, address.metricsPort()), credentials)) {
+            Member member = new Member(config, address, host, credentials, store, peers);
+            Lifecycle lifecycle = new Lifecycle(member);
+            Server server = startServer(member, lifecycle, metrics.getRegistry());
+            try {
+                registerGauges(lifecycle, metrics.getRegistry());
+                metrics.start(() -> {
+                    // A coordinator is healthy without its peers, so that a supervisor does not restart it for them.
+                    NodeState state = lifecycle.getState().toBuilder()
+                            .clearUnreachablePeers()
+                            .build();
+                    return Blockers.find(state, state.getMembership()).map(Blocker::getReason);
+                });
+                lifecycle.run(stop);
+            } finally {
+                server.shutdownNow().awaitTermination();
+            }
+        }
+    }
+
+    private static Server startServer(Member member, Lifecycle lifecycle, MeterRegistry registry) {
+        var endpoints = new CampaignEndpoints(() -> lifecycle.getActive().coordinator(), new ReportMetrics(registry));
+        var address = new InetSocketAddress(member.bindHost(), member.address().port());
+        try {
+            return Transport.createServerBuilder(address, member.credentials())
+                    .addService(endpoints.createWorkService())
+                    .addService(endpoints.createCampaignsService())
+                    .addService(lifecycle.getDiscovery())
+                    .addService(new AdminEndpoint(() -> lifecycle.getActive().replica(), lifecycle::requestRecovery))
+                    .intercept(new AccessControl(() -> lifecycle
+                            .findActive()
+                            .map(active -> active.epoch().getNumber())
+                            .orElse(0L)))
+                    .build()
+                    .start();
+        } catch (IOException e) {
+            throw new InputException("cannot listen on " + address + ": " + e.getCause(), e);
+        }
+    }
+
+    private static void registerGauges(Lifecycle lifecycle, MeterRegistry registry) {
+        record Definition(String name, String description, ToDoubleFunction<NodeState> value) {}
+        for (Definition gauge : List.of(
+                new Definition(
+                        "active",
+                        "1 once the coordinator has rejoined",
+                        state -> state.getPhase() == Phase.PHASE_ACTIVE ? 1 : 0),
+                new Definition("leader", "1 on the leader", state -> state.getLeader() ? 1 : 0),
+                new Definition("term", "The Raft term; it grows with each election", state -> (double) state.getTerm()),
+                new Definition("commit.index", "The last committed entry", state -> (double) state.getCommitIndex()),
+                new Definition(
+                        "unreachable.peers", "Coordinators that do not answer", NodeState::getUnreachablePeersCount))) {
+            Gauge.builder(
+                            "ldfi.coordinator." + gauge.name(),
+                            () -> gauge.value().applyAsDouble(lifecycle.getState()))
+                    .description(gauge.description())
+                    .register(registry);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package org.ldfi.cluster.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.WorkerService;
+import org.ldfi.campaign.worker.WorkerOptions;
+import org.ldfi.cluster.client.RemoteCluster;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.TargetRegistry;
+import org.ldfi.cluster.embedded.LocalWorker;
+import org.ldfi.cluster.embedded.RecordingWorkerService;
+import org.ldfi.cluster.rpc.Rpc;
+import org.ldfi.cluster.tls.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker process. It listens on no port, unless it serves metrics.
+ *
+ * @param historyFile where to append the worker's calls and their replies
+ */
+public record WorkerNode(
+        ClusterDirectory directory,
+        String name,
+        Path dataDirectory,
+        int slotCount,
+        @Nullable InetSocketAddress metricsAddress,
+        @Nullable Path historyFile) {
+    public static final String PID_LABEL = "pid";
+    public static final String DATA_DIRECTORY_LABEL = "data_directory";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
+    private static final long CHECK_INTERVAL_MS = 250;
+
+    /** Works until {@code stop} is counted down or the operator retires this worker. */
+    public void run(CountDownLatch stop) throws IOException, InterruptedException {
+        Files.createDirectories(dataDirectory);
+        WorkerOptions options = new WorkerOptions(
+                name,
+                slotCount,
+                Map.of(
+                        PID_LABEL,
+                        Long.toString(ProcessHandle.current().pid()),
+                        DATA_DIRECTORY_LABEL,
+                        dataDirectory.toAbsolutePath().toString()));
+        try (WorkerMetrics metrics = metricsAddress == null
+                ? null
+                : new WorkerMetrics(metricsAddress, directory.loadCredentials(Role.WORKER))) {
+            while (runEpoch(options, metrics, stop)) {
+                LOGGER.warn("the cluster was recovered or restored; discarding every task and starting again");
+            }
+        }
+    }
+
+    /** Returns whether the worker stopped because the cluster began another epoch. */
+    private boolean runEpoch(WorkerOptions options, @Nullable WorkerMetrics metrics, CountDownLatch stop)
+            throws IOException, InterruptedException {
+        try (RemoteCluster cluster = RemoteCluster.connect(directory, Role.WORKER)) {
+            WorkerService service =
+                    metrics == null ? cluster.getWorkerService() : metrics.measure(cluster.getWorkerService());
+            try (RecordingWorkerService recorder =
+                            historyFile == null ? null : new RecordingWorkerService(service, historyFile);
+                    LocalWorker worker = new LocalWorker(
+                            options,
+                            recorder == null ? service : recorder,
+                            SpecTargetProvider.forCluster(new TargetRegistry(directory)))) {
+                LOGGER.info("{} started with {} slots", name, slotCount);
+                CompletableFuture<Object> end =
+                        CompletableFuture.anyOf(worker.getTermination(), cluster.getEpochChange());
+                while (!stop.await(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+                    if (end.isDone()) {
+                        Rpc.await(end);
+                        return cluster.getEpochChange().isDone();
+                    }
+                }
+                return false;
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package org.ldfi.cluster.raft;
+
+import java.util.Optional;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.Phase;
+
+/** The ways in which a coordinator degrades the cluster. */
+public final class Blockers {
+    private Blockers() {}
+
+    public static Blocker create(String reason, String remedy) {
+        return Blocker.newBuilder().setReason(reason).setRemedy(remedy).build();
+    }
+
+    public static Blocker forUnreachable(String name) {
+        return create(
+                name + " does not answer",
+                "start " + name
+                        + " or restore its network; if its disk or machine is lost, run 'ldfi cluster replace'");
+    }
+
+    static Blocker forCatchingUp(String name) {
+        return create(name + " is catching up with the leader", "wait");
+    }
+
+    /** Returns what {@code node} reports about itself, if it is not an active member of {@code membership}. */
+    public static Optional<Blocker> find(NodeState node, String membership) {
+        String name = node.getName();
+        if (!node.getMembership().equals(membership)) {
+            return Optional.of(create(
+                    name + " runs with another list of coordinators",
+                    "give every coordinator the same cluster.json and restart it"));
+        }
+        if (node.getPhase() != Phase.PHASE_ACTIVE) {
+            return Optional.of(create(
+                    name + " is rejoining: " + node.getBlocker().getReason(),
+                    node.getBlocker().getRemedy()));
+        }
+        if (node.getUnreachablePeersCount() > 0) {
+            return Optional.of(create(
+                    name + " cannot reach " + String.join(", ", node.getUnreachablePeersList()),
+                    "start the missing coordinator or restore the network between them"));
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,90 @@
+package org.ldfi.cluster.raft;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.cluster.client.CoordinatorChannels;
+import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.NodeStateRequest;
+
+/** An active coordinator's view of one other coordinator. */
+final class PeerMonitor {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final String name;
+    private final CoordinatorChannels channels;
+    private final Runnable reconnectListener;
+    private @Nullable NodeState state;
+    private long answerNanos;
+    private int failureCount;
+    private boolean isProbing;
+
+    /** A commit index of this coordinator that the peer has not been seen to reach, and when it was sampled. */
+    private long awaitedIndex;
+
+    private long awaitedSinceNanos = System.nanoTime() - MAX_LAG_NANOS;
+
+    /** {@code reconnectListener} runs when the peer answers again after a failure. */
+    PeerMonitor(String name, CoordinatorChannels channels, Runnable reconnectListener) {
+        this.name = name;
+        this.channels = channels;
+        this.reconnectListener = reconnectListener;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    /** Starts a probe, unless one is outstanding. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void probe(long ownCommitIndex) {
+        synchronized (this) {
+            if (isProbing) {
+                return;
+            }
+            isProbing = true;
+        }
+        channels.fetchState(name, NodeStateRequest.getDefaultInstance(), PROBE_TIMEOUT)
+                .whenComplete((answer, failure) -> recordAnswer(answer, ownCommitIndex));
+    }
+
+    private synchronized void recordAnswer(@Nullable NodeState answer, long ownCommitIndex) {
+        isProbing = false;
+        if (answer == null) {
+            state = null;
+            failureCount++;
+            return;
+        }
+        if (failureCount > 0 || (state != null && state.getPhase() != answer.getPhase())) {
+            reconnectListener.run();
+        }
+        failureCount = 0;
+        state = answer;
+        answerNanos = System.nanoTime();
+        if (answer.getCommitIndex() >= awaitedIndex) {
+            awaitedIndex = ownCommitIndex;
+            awaitedSinceNanos = answerNanos;
+        }
+    }
+
+    /** Returns the peer's state, if it has answered recently. */
+    synchronized Optional<NodeState> getState() {
+        return Optional.ofNullable(state).filter(unused -> System.nanoTime() - answerNanos < MAX_SILENCE_NANOS);
+    }
+
+    /** Returns why the peer is not an up-to-date follower of {@code leader}. */
+    synchronized Optional<Blocker> findBlocker(NodeState leader) {
+        Optional<NodeState> peer = getState();
+        if (peer.isEmpty()) {
+            return Optional.of(Blockers.forUnreachable(name));
+        }
+        boolean isCurrent =
+                RatisLog.isInSameTerm(peer.get(), leader) && answerNanos - awaitedSinceNanos < MAX_LAG_NANOS;
+        return Blockers.find(peer.get(), leader.getMembership())
+                .or(() -> isCurrent ? Optional.empty() : Optional.of(Blockers.forCatchingUp(name)));
+    }
+}

@@ -1,0 +1,102 @@
+package org.ldfi.cluster.raft;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.ldfi.cluster.proto.Epoch;
+import org.ldfi.cluster.tls.Role;
+
+/** The configuration of Ratis. */
+final class RatisSettings {
+    /** A follower notices a dead leader after one to two timeouts, since it checks only once in each timeout. */
+    static final long MIN_ELECTION_TIMEOUT_MS = 600;
+
+    static final long MAX_ELECTION_TIMEOUT_MS = 1000;
+
+    private static final long MAX_SEGMENT_BYTES = 8 << 20;
+    private static final long PREALLOCATED_BYTES = 1 << 20;
+    private static final int CACHED_SEGMENT_COUNT = 4;
+    private static final int IO_THREAD_COUNT = 2;
+
+    private RatisSettings() {}
+
+    static RaftGroup createGroup(Member member, Epoch epoch) {
+        List<RaftPeer> peers = member.config().coordinators().stream()
+                .map(address -> RaftPeer.newBuilder()
+                        .setId(address.name())
+                        .setAddress(address.formatAddress(address.raftPort()))
+                        .build())
+                .toList();
+        return RaftGroup.valueOf(RaftGroupId.valueOf(member.store().computeGroupId(epoch)), peers);
+    }
+
+    static Parameters createParameters(Member member) {
+        Parameters parameters = new Parameters();
+        GrpcConfigKeys.TLS.setConf(
+                parameters,
+                new GrpcTlsConfig(
+                        member.credentials().getKeyManager(),
+                        member.credentials().createTrustManager(EnumSet.of(Role.COORDINATOR)),
+                        true));
+        return parameters;
+    }
+
+    static RaftProperties createProperties(Member member) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(
+                properties, List.of(member.store().getRaftDirectory().toFile()));
+        GrpcConfigKeys.Server.setHost(properties, member.bindHost());
+        GrpcConfigKeys.Server.setPort(properties, member.address().raftPort());
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, IO_THREAD_COUNT);
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, IO_THREAD_COUNT);
+        configureTimeouts(properties);
+        configureCompaction(properties, member.config().snapshotThresholdBytes());
+        // A second entry for each commit index would double the syncs, and a new leader recomputes the index anyway.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        return properties;
+    }
+
+    private static void configureTimeouts(RaftProperties properties) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MS));
+        // By default a leader that lost its majority stays out of elections for 10 s, although only its log may win.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(MAX_ELECTION_TIMEOUT_MS));
+        // By default a pause of 60 s closes the server. Raft's safety does not depend on the length of a pause.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+        // By default the leader backs off for longer than the election timeout, so a returning follower times out.
+        RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "1ms,10, 100ms,2000000000");
+        // Entries are idempotent, and no request is repeated under the same call id.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(MAX_ELECTION_TIMEOUT_MS));
+    }
+
+    private static void configureCompaction(RaftProperties properties, long snapshotThresholdBytes) {
+        // Ratis asks after every batch, and learns of the snapshots that were written in the background meanwhile.
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        // A coordinator that is down must not make the others' logs grow.
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        long segmentBytes = Math.min(MAX_SEGMENT_BYTES, snapshotThresholdBytes / 2);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
+        RaftServerConfigKeys.Log.setPreallocatedSize(
+                properties, SizeInBytes.valueOf(Math.min(PREALLOCATED_BYTES, segmentBytes)));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, CACHED_SEGMENT_COUNT);
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
+    }
+
+    private static TimeDuration toDuration(long durationMs) {
+        return TimeDuration.valueOf(durationMs, TimeUnit.MILLISECONDS);
+    }
+}

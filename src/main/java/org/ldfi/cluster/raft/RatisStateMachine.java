@@ -1,0 +1,231 @@
+package org.ldfi.cluster.raft;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.LogStateMachine;
+import org.ldfi.cluster.config.SyncedFiles;
+import org.ldfi.cluster.proto.LogPosition;
+import org.ldfi.cluster.store.LogPositions;
+
+/** Passes the entries, snapshots and leadership changes of Ratis to a {@link LogStateMachine}. */
+final class RatisStateMachine extends BaseStateMachine {
+    /** What Ratis keeps on the heap for each entry that is not yet compacted, whatever the entry's size. */
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    private final LogStateMachine delegate;
+    private final long snapshotThresholdBytes;
+    private final LongConsumer leadershipListener;
+    private final Consumer<Throwable> failureListener;
+    private final SnapshotWriter snapshots = new SnapshotWriter();
+
+    /** Makes the delegate's state and the applied index change together. */
+    private final Object applyLock = new Object();
+
+    private final Object leadershipLock = new Object();
+    private final NavigableMap<Long, CompletableFuture<Void>> applyWaiters = new ConcurrentSkipListMap<>();
+    private CompletableFuture<LogPosition> pendingSnapshot = CompletableFuture.completedFuture(LogPositions.EMPTY);
+    private long bytesSinceSnapshot;
+    private long configurationTerm;
+    private @Nullable DivisionInfo info;
+    private @Nullable Path temporaryDirectory;
+    private volatile long leaderTerm;
+    private volatile boolean isPaused;
+
+    /** {@code leadershipListener} receives the term in which this node leads, or 0. */
+    RatisStateMachine(
+            LogStateMachine delegate,
+            long snapshotThresholdBytes,
+            LongConsumer leadershipListener,
+            Consumer<Throwable> failureListener) {
+        this.delegate = delegate;
+        this.snapshotThresholdBytes = snapshotThresholdBytes;
+        this.leadershipListener = leadershipListener;
+        this.failureListener = failureListener;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
+        super.initialize(server, groupId, storage);
+        info = server.getDivision(groupId).getInfo();
+        temporaryDirectory = storage.getStorageDir().getTmpDir().toPath();
+        snapshots.init(storage);
+        loadSnapshot();
+    }
+
+    @Override
+    public SnapshotWriter getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        synchronized (applyLock) {
+            try {
+                delegate.apply(entry.getIndex(), entry.getTerm(), UnsafeByteOperations.unsafeWrap(data));
+            } catch (RuntimeException | Error e) {
+                failureListener.accept(e);
+                throw e;
+            }
+            updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+            bytesSinceSnapshot += data.length + ENTRY_OVERHEAD_BYTES;
+            // Growing the threshold with the state keeps the bytes written for snapshots linear in those of the log.
+            if (bytesSinceSnapshot >= Math.max(snapshotThresholdBytes, snapshots.getLatestSnapshotBytes() / 2)
+                    && pendingSnapshot.isDone()) {
+                pendingSnapshot = writeSnapshot();
+            }
+        }
+        completeWaiters();
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        synchronized (applyLock) {
+            updateLastAppliedTermIndex(term, index);
+        }
+        completeWaiters();
+    }
+
+    private void completeWaiters() {
+        NavigableMap<Long, CompletableFuture<Void>> applied = applyWaiters.headMap(getAppliedIndex(), true);
+        for (var waiter = applied.pollFirstEntry(); waiter != null; waiter = applied.pollFirstEntry()) {
+            waiter.getValue().complete(null);
+        }
+    }
+
+    long getAppliedIndex() {
+        return getLastAppliedTermIndex().getIndex();
+    }
+
+    CompletableFuture<Void> awaitApplied(long index) {
+        CompletableFuture<Void> waiter = applyWaiters.computeIfAbsent(index, unused -> new CompletableFuture<>());
+        completeWaiters();
+        return waiter;
+    }
+
+    /** Captures the applied state and writes it in the background. */
+    CompletableFuture<LogPosition> writeSnapshot() {
+        synchronized (applyLock) {
+            bytesSinceSnapshot = 0;
+            return snapshots.write(LogPositions.of(getLastAppliedTermIndex()), delegate.takeSnapshot());
+        }
+    }
+
+    /** Reports a snapshot that has been written in the background, so that Ratis compacts the log up to it. */
+    @Override
+    public long takeSnapshot() {
+        return snapshots.pollNewSnapshot() ? snapshots.getLatestPosition().getIndex() : RaftLog.INVALID_LOG_INDEX;
+    }
+
+    /** Ratis calls this between receiving a snapshot and deleting the log that it replaces, and syncs nothing itself. */
+    @Override
+    public void pause() {
+        isPaused = true;
+        try {
+            SyncedFiles.syncTree(Objects.requireNonNull(temporaryDirectory));
+        } catch (IOException e) {
+            failureListener.accept(e);
+            throw new IllegalStateException("cannot sync the received snapshot", e);
+        }
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+        return isPaused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        isPaused = false;
+        SyncedFiles.sync(Objects.requireNonNull(snapshots.getFiles().directory().getParent()));
+        loadSnapshot();
+    }
+
+    private void loadSnapshot() throws IOException {
+        SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+        if (latest == null) {
+            return;
+        }
+        synchronized (applyLock) {
+            try (InputStream input = new BufferedInputStream(
+                    Files.newInputStream(latest.getFile().getPath()))) {
+                delegate.restoreSnapshot(input);
+            }
+            setLastAppliedTermIndex(latest.getTermIndex());
+            bytesSinceSnapshot = 0;
+        }
+    }
+
+    long getLeaderTerm() {
+        return leaderTerm;
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        configurationTerm = term;
+    }
+
+    /** Ratis calls this after applying the configuration entry that opens the term, and possibly after stepping down. */
+    @Override
+    public void notifyLeaderReady() {
+        DivisionInfo division = Objects.requireNonNull(info);
+        synchronized (leadershipLock) {
+            if (division.isAlive() && division.isLeader() && division.getCurrentTerm() == configurationTerm) {
+                leaderTerm = configurationTerm;
+                delegate.startLeading(configurationTerm);
+                leadershipListener.accept(configurationTerm);
+            }
+        }
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        stopLeading();
+    }
+
+    void stopLeading() {
+        synchronized (leadershipLock) {
+            if (leaderTerm != 0) {
+                leaderTerm = 0;
+                leadershipListener.accept(0);
+                delegate.stopLeading();
+            }
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        failureListener.accept(cause);
+    }
+
+    @Override
+    public void close() {
+        snapshots.close();
+    }
+}

@@ -1,0 +1,259 @@
+package org.ldfi.cluster.raft;
+
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.ldfi.campaign.LogStateMachine;
+import org.ldfi.campaign.NotLeaderException;
+import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.cluster.proto.CopyRequest;
+import org.ldfi.cluster.proto.Epoch;
+import org.ldfi.cluster.proto.LogPart;
+import org.ldfi.cluster.proto.LogPosition;
+import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.Phase;
+import org.ldfi.cluster.rpc.Rpc;
+import org.ldfi.cluster.store.LogPositions;
+
+/** One run of Ratis on a disk that {@link Rejoin} has prepared. After a failure it is closed, and never restarted. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class Replica implements Closeable {
+    /** A log that does not advance for this many calls of {@link #checkHealth} has a stuck disk or replication. */
+    private static final int MAX_STALLED_CHECK_COUNT = 300;
+
+    private static final long APPLY_TIMEOUT_S = 30;
+
+    private final Member member;
+    private final NodeState identity;
+    private final RatisLog log;
+    private final RatisStateMachine stateMachine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final List<PeerMonitor> monitors;
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final ExecutorService appender = Executors.newSingleThreadExecutor(Daemons.createFactory("append"));
+    private final ExecutorService reconnector = Executors.newSingleThreadExecutor(Daemons.createFactory("reconnect"));
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong callCount = new AtomicLong();
+    private long checkedAppliedIndex;
+    private int stalledCheckCount;
+
+    /** {@code leadershipListener} receives the term in which this coordinator leads, or 0. */
+    public Replica(
+            Member member,
+            NodeState identity,
+            Epoch epoch,
+            RatisLog log,
+            LogStateMachine delegate,
+            LongConsumer leadershipListener)
+            throws IOException {
+        this.member = member;
+        this.identity = identity.toBuilder()
+                .setPhase(Phase.PHASE_ACTIVE)
+                .setEpoch(epoch)
+                .setIncarnation(ThreadLocalRandom.current().nextLong())
+                .clearBlocker()
+                .build();
+        this.log = log;
+        this.stateMachine = new RatisStateMachine(
+                delegate, member.config().snapshotThresholdBytes(), leadershipListener, failure::complete);
+        RaftGroup group = RatisSettings.createGroup(member, epoch);
+        this.server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(member.getName()))
+                .setGroup(group)
+                .setStateMachine(stateMachine)
+                .setProperties(RatisSettings.createProperties(member))
+                .setParameters(RatisSettings.createParameters(member))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        // Ratis keeps the first address that it learns for a peer, and the log may hold one that has been replaced.
+        server.getServerRpc().addRaftPeers(group.getPeers());
+        this.division = server.getDivision(group.getGroupId());
+        this.monitors = member.peers().getNames().stream()
+                .map(name -> new PeerMonitor(name, member.peers(), () -> reconnect(name)))
+                .toList();
+    }
+
+    public void start() throws IOException {
+        log.attach(this);
+        server.start();
+    }
+
+    /** Any thread may call this once {@link #start} has loaded the log. */
+    public NodeState getState() {
+        RaftLog raftLog = division.getRaftLog();
+        long leaderTerm = stateMachine.getLeaderTerm();
+        LogPosition lastEntry = LogPositions.selectLater(
+                LogPositions.of(raftLog.getLastEntryTermIndex()),
+                stateMachine.getStateMachineStorage().getLatestPosition());
+        long term = division.getInfo().getCurrentTerm();
+        NodeState.Builder state = identity.toBuilder()
+                .setTerm(term)
+                .setLastEntry(lastEntry)
+                .setCommitIndex(raftLog.getLastCommittedIndex())
+                .setLeader(leaderTerm != 0 && leaderTerm == term);
+        monitors.stream()
+                .filter(monitor -> monitor.getState().isEmpty())
+                .forEach(monitor -> state.addUnreachablePeers(monitor.getName()));
+        if (failure.isDone()) {
+            state.setPhase(Phase.PHASE_STARTING);
+        }
+        return state.build();
+    }
+
+    /**
+     * Probes the peers. The owner calls it about ten times a second.
+     *
+     * @throws IOException if this replica must be closed
+     */
+    public void checkHealth() throws IOException {
+        if (failure.isDone()) {
+            throw new IOException(String.valueOf(failure.join()), failure.join());
+        }
+        if (!division.getInfo().isAlive()) {
+            throw new IOException("Ratis has stopped; the log of the process has the cause");
+        }
+        if (!member.store().isPresent()) {
+            throw new IOException("the data directory was deleted");
+        }
+        for (PeerMonitor monitor : monitors) {
+            monitor.probe(division.getRaftLog().getLastCommittedIndex());
+            long peerEpoch =
+                    monitor.getState().map(peer -> peer.getEpoch().getNumber()).orElse(0L);
+            if (peerEpoch > identity.getEpoch().getNumber()) {
+                throw new IOException(monitor.getName() + " is in the later epoch " + peerEpoch);
+            }
+        }
+        checkProgress();
+    }
+
+    private void checkProgress() throws IOException {
+        long appliedIndex = stateMachine.getAppliedIndex();
+        RaftLog raftLog = division.getRaftLog();
+        boolean isStalled = appliedIndex == checkedAppliedIndex
+                && division.getInfo().isLeader()
+                && raftLog.getLastCommittedIndex() == appliedIndex
+                && raftLog.getNextIndex() - 1 > appliedIndex;
+        checkedAppliedIndex = appliedIndex;
+        stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
+        if (stalledCheckCount > MAX_STALLED_CHECK_COUNT) {
+            throw new IOException("the leader has not been able to commit entry " + (appliedIndex + 1));
+        }
+    }
+
+    /** The connections of Ratis have no keepalive, so TCP's backoff would keep them silent long after a partition. */
+    private void reconnect(String name) {
+        try {
+            reconnector.execute(() -> server.getServerRpc()
+                    .handleException(RaftPeerId.valueOf(name), new IOException(name + " answers again"), true));
+        } catch (RejectedExecutionException e) {
+            failure.complete(e);
+        }
+    }
+
+    List<Blocker> getBlockers() {
+        NodeState state = getState();
+        return monitors.stream()
+                .flatMap(monitor -> monitor.findBlocker(state).stream())
+                .toList();
+    }
+
+    CompletableFuture<Void> append(ByteString entry) {
+        CompletableFuture<RaftClientReply> reply;
+        try {
+            // Ratis blocks the caller until the entry is in its queue.
+            reply = CompletableFuture.supplyAsync(() -> submit(entry), appender).thenCompose(future -> future);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(new NotLeaderException());
+        }
+        return reply.handle((value, error) -> {
+            if (error != null) {
+                throw new UnavailableException("cannot append: " + Rpc.unwrap(error), error);
+            }
+            if (!value.isSuccess()) {
+                throw value.getNotLeaderException() != null
+                        ? new NotLeaderException()
+                        : new UnavailableException("cannot append: " + value.getException());
+            }
+            return null;
+        });
+    }
+
+    private CompletableFuture<RaftClientReply> submit(ByteString entry) {
+        try {
+            return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                    .setClientId(clientId)
+                    .setServerId(server.getId())
+                    .setGroupId(division.getGroup().getGroupId())
+                    .setCallId(callCount.incrementAndGet())
+                    .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.toByteArray())))
+                    .setType(RaftClientRequest.writeRequestType())
+                    .build());
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    CompletableFuture<Void> awaitApplied(long index) {
+        return stateMachine
+                .awaitApplied(index)
+                .copy()
+                .orTimeout(APPLY_TIMEOUT_S, TimeUnit.SECONDS)
+                .exceptionally(error -> {
+                    throw new UnavailableException(
+                            "entry " + index + " was not applied within " + APPLY_TIMEOUT_S + " s");
+                });
+    }
+
+    /** Passes a copy of the log or a backup to {@code sink}, which may block. */
+    public void upload(CopyRequest request, Consumer<LogPart> sink) throws IOException {
+        if (request.getIncarnation() != identity.getIncarnation()) {
+            throw new UnavailableException(member.getName() + " has restarted");
+        }
+        SnapshotWriter snapshots = stateMachine.getStateMachineStorage();
+        LogUpload upload = new LogUpload(sink);
+        if (request.getBackup()) {
+            Rpc.await(log.awaitReadIndex());
+            upload.sendSnapshot(snapshots.getFiles(), Rpc.await(stateMachine.writeSnapshot()));
+        } else {
+            LogPosition position = snapshots.getLatestPosition();
+            upload.sendSnapshot(snapshots.getFiles(), position);
+            upload.sendEntries(division.getRaftLog(), position.getIndex() + 1);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        failure.complete(new IOException("the replica is closed"));
+        stateMachine.stopLeading();
+        appender.shutdown();
+        reconnector.shutdownNow();
+        try {
+            server.close();
+        } finally {
+            stateMachine.stopLeading();
+            stateMachine.close();
+        }
+    }
+}
