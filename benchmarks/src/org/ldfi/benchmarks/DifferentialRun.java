@@ -10,6 +10,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.ldfi.differential.DifferentialCase;
 import org.ldfi.differential.DifferentialCase.Summary;
+import org.ldfi.differential.Lie;
 import org.ldfi.differential.Opacity;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,6 +30,9 @@ public final class DifferentialRun implements Callable<Integer> {
 
     @Option(names = "--opacity", description = "Overrides each case's own: ${COMPLETION-CANDIDATES}.")
     private Opacity opacity;
+
+    @Option(names = "--lie", description = "Makes the target break a promise: ${COMPLETION-CANDIDATES}.")
+    private Lie lie;
 
     @Option(names = "--max-failures", description = "Skips the remaining cases after this many failures.")
     private int maxFailures = 20;
@@ -53,9 +57,10 @@ public final class DifferentialRun implements Callable<Integer> {
                         .toList())
                 .get();
         System.out.printf(
-                "%d cases agree, %d differ, %d fell back to whole-run; %d failing sets; %d experiments, the oracle %d; %.1f s%n",
+                "%d cases agree, %d differ, %d had a notice, %d fell back to whole-run; %d failing sets; %d experiments, the oracle %d; %.1f s%n",
                 summaries.size(),
                 failureCount.get(),
+                summaries.stream().filter(Summary::hasNotice).count(),
                 summaries.stream().filter(Summary::fellBack).count(),
                 sumField(summaries, Summary::failingSetCount),
                 sumField(summaries, Summary::experimentCount),
@@ -68,7 +73,7 @@ public final class DifferentialRun implements Callable<Integer> {
         DifferentialCase generated = DifferentialCase.generateCase(seed);
         DifferentialCase differentialCase = opacity == null ? generated : generated.withOpacity(opacity);
         try {
-            return differentialCase.checkCase();
+            return lie == null ? differentialCase.checkCase() : differentialCase.checkLie(lie);
         } catch (RuntimeException | AssertionError | StackOverflowError failure) {
             failureCount.incrementAndGet();
             String message = failure.toString().replaceAll("\\s+", " ");

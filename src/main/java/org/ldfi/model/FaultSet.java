@@ -11,7 +11,16 @@ public record FaultSet(List<Fault> faults) implements Comparable<FaultSet> {
     public static final FaultSet EMPTY = new FaultSet(List.of());
 
     public FaultSet {
-        faults = List.copyOf(new TreeSet<>(faults));
+        faults = List.copyOf(isStrictlySorted(faults) ? faults : new TreeSet<>(faults));
+    }
+
+    private static boolean isStrictlySorted(List<Fault> faults) {
+        for (int index = 1; index < faults.size(); index++) {
+            if (faults.get(index - 1).compareTo(faults.get(index)) >= 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public static FaultSet of(Fault... faults) {
@@ -36,7 +45,10 @@ public record FaultSet(List<Fault> faults) implements Comparable<FaultSet> {
 
     public FaultSet with(Fault fault) {
         List<Fault> extended = new ArrayList<>(faults);
-        extended.add(fault);
+        int index = Collections.binarySearch(faults, fault);
+        if (index < 0) {
+            extended.add(-index - 1, fault);
+        }
         return new FaultSet(extended);
     }
 

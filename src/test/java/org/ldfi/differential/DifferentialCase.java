@@ -18,8 +18,9 @@ import org.ldfi.target.meshfile.MeshFile;
 /** One campaign on a hostile mesh. {@code seed} chooses the schedule and the opaque spans. */
 public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opacity opacity) {
     /** The sizes of a case that agreed with the oracle. */
-    public record Summary(long experimentCount, long oracleExperimentCount, long failingSetCount, boolean fellBack) {}
+    public record Summary(long experimentCount, long oracleExperimentCount, long failingSetCount, boolean fellBack, boolean hasNotice) {}
 
+    private static final int MAX_POINTS_FOR_FOUR_FAULTS = 18;
     private static final List<String> EXCLUDED_GLOBS =
             List.of("*@2", "*@1/*", "crash:*.0", "drop-response:*/*", "*@2/*");
 
@@ -27,7 +28,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
     public static DifferentialCase generateCase(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         Mesh mesh = HostileMeshGenerator.generate(seed);
-        int maxFaults = pickValue(random, List.of(1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4));
+        int maxFaults = pickMaxFaults(random, mesh);
         SearchOptions options = new OptionsBuilder(mesh.requests(), maxFaults)
                 .setMaxCrashes(random.nextInt(8) == 0 ? random.nextInt(maxFaults) : maxFaults)
                 .setSeeds(random.nextInt(8) == 0 ? List.of(1L, (long) random.nextInt(2, 100)) : List.of(1L))
@@ -75,16 +76,51 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         if (seed % 4 == 0) {
             SearchAssertions.assertReplicaAgrees(search, campaign.getAppliedResults());
         }
-        return new Summary(
-                search.getExperimentCount(),
-                answers.getExperimentCount(),
-                answers.getSetCount(),
-                search.getMode() != options.mode());
+        return summarizeSearch(search, answers);
+    }
+
+    /**
+     * Runs the search on a target that tells {@code lie}. An unseen lie may give a wrong answer. The answer must never
+     * contradict a counted run, and must be the oracle's once the search has reported a broken promise.
+     */
+    public Summary checkLie(Lie lie) {
+        Target target = lie.wrapTarget(new Emulator(mesh), seed);
+        Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
+        new SimulatedCampaign(search, () -> target, seed).runToEnd(unused -> {});
+        assertThat(search.getStatus()).as("status with notices %s", search.getNotices()).isEqualTo(Search.Status.COMPLETE);
+        SearchAssertions.assertAnswerFitsRuns(search);
+        SearchAssertions.assertFindingsReplay(search, target);
+        if (search.getNotices().isEmpty()) {
+            return new Summary(search.getExperimentCount(), 0, 0, false, false);
+        }
+        OracleAnswers answers = new OracleAnswers(target, options);
+        try {
+            answers.assertEqualSets(search);
+        } catch (AssertionError difference) {
+            throw new AssertionError("after the notices " + search.getNotices() + ": " + difference.getMessage(), difference);
+        }
+        return summarizeSearch(search, answers);
+    }
+
+    private Summary summarizeSearch(Search search, OracleAnswers answers) {
+        return new Summary(search.getExperimentCount(), answers.getExperimentCount(), answers.getSetCount(),
+                search.getMode() != options.mode(), !search.getNotices().isEmpty());
     }
 
     /** Returns the seed, the options and the mesh file. */
     public String describeCase() {
         return "seed " + seed + ", " + opacity + ", " + options + "\n" + MeshFile.formatYaml(mesh);
+    }
+
+    /** Most cases have 3. Only meshes with few attempts have 4, because the oracle's cost grows with their 4th power. */
+    private static int pickMaxFaults(SplittableRandom random, Mesh mesh) {
+        int maxFaults = pickValue(random, List.of(1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4));
+        return maxFaults == 4 && countSingleFaultRuns(mesh) > MAX_POINTS_FOR_FOUR_FAULTS ? 3 : maxFaults;
+    }
+
+    private static long countSingleFaultRuns(Mesh mesh) {
+        SearchOptions options = new OptionsBuilder(mesh.requests().subList(0, 1), 1).build();
+        return new OracleAnswers(new Emulator(mesh), options).getExperimentCount();
     }
 
     private static FaultFilter generateFilter(SplittableRandom random) {

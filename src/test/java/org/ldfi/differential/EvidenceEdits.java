@@ -3,8 +3,11 @@ package org.ldfi.differential;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
@@ -20,6 +23,23 @@ public final class EvidenceEdits {
 
     public static Evidence editSpans(Evidence evidence, UnaryOperator<Span> edit) {
         return withSpans(evidence, evidence.spans().stream().map(edit).toList());
+    }
+
+    /** Removes the matching childless spans as if they had never been recorded, so that the evidence stays complete. */
+    public static Evidence hideSpans(Evidence evidence, Predicate<Span> isHidden) {
+        List<Span> spans = evidence.spans().stream().filter(isHidden.negate()).toList();
+        Map<Long, List<Span>> childrenByParent = spans.stream().collect(Collectors.groupingBy(Span::parent));
+        return editSpans(withSpans(evidence, spans), span -> {
+            int childCount = span.childCount() - (int) evidence.spans().stream()
+                    .filter(child -> child.parent() == span.id() && isHidden.test(child))
+                    .count();
+            int stage = (int) childrenByParent.get(span.parent()).stream()
+                    .mapToInt(Span::stage)
+                    .filter(siblingStage -> siblingStage < span.stage())
+                    .distinct()
+                    .count();
+            return new Span(span.id(), span.parent(), span.name(), span.startMs(), span.endMs(), span.result(), childCount, stage, span.group(), span.kind());
+        });
     }
 
     /** Reverses the spans and replaces their ids. */

@@ -2,15 +2,21 @@ package org.ldfi.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.TaskResult;
 
 /** Properties that every finished search has. */
@@ -49,6 +55,31 @@ public final class SearchAssertions {
                                 .filter(finding -> finding.id().equals(set.findingId()))
                                 .map(Finding::cause)
                                 .toList());
+            }
+        });
+    }
+
+    /** No counted experiment within the complete size contradicts the listed sets, whatever the target promised. */
+    public static void assertAnswerFitsRuns(Search search) {
+        SearchOptions options = search.getOptions();
+        Map<Experiment, List<FaultSet>> setsByScope = new HashMap<>();
+        search.streamExperiments(0).forEach(counted -> {
+            Experiment experiment = counted.experiment();
+            FaultSet faults = experiment.faults();
+            if (faults.size() > search.getCompleteSize() || faults.countCrashes() > options.maxCrashes()) {
+                return;
+            }
+            List<FaultSet> sets = setsByScope.computeIfAbsent(
+                    new Experiment(experiment.seed(), experiment.request(), FaultSet.EMPTY),
+                    scope -> search.streamFailingSets(scope.seed(), options.requests().indexOf(scope.request()))
+                            .map(FailingSet::faults)
+                            .toList());
+            boolean fits = counted.judgement().outcome() == Outcome.PASS
+                    ? !sets.contains(faults)
+                    : sets.stream().anyMatch(set -> faults.faults().containsAll(set.faults()))
+                            && sets.stream().noneMatch(set -> set.size() > faults.size() && set.faults().containsAll(faults.faults()));
+            if (!fits) {
+                throw new AssertionError("the answer contradicts " + counted + "; notices: " + search.getNotices());
             }
         });
     }

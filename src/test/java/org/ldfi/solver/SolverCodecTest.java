@@ -1,0 +1,67 @@
+package org.ldfi.solver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.ldfi.differential.OptionsBuilder;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+
+class SolverCodecTest {
+    private static final Request REQUEST = new Request(Map.of("device", "tv", "région", ""));
+    private static final Experiment EXPERIMENT = new Experiment(-7, REQUEST, FaultSet.parse(List.of("crash:a.0", "drop-request:a:b c@1")));
+    private static final Cause CAUSE = new Cause(Outcome.MISSING_EVIDENCE, "service", "subject", "mechanism");
+    private static final Judgement JUDGEMENT = new Judgement(Outcome.MISSING_EVIDENCE, "reason", -3, CAUSE, "", "differs");
+    private static final ByteString BYTES = ByteString.copyFromUtf8("bytes");
+
+    @Test
+    void optionsSurviveEncoding() {
+        SearchOptions options = new OptionsBuilder(List.of(REQUEST, Request.EMPTY), 4)
+                .setMaxCrashes(2)
+                .setSeeds(List.of(5L, Long.MIN_VALUE))
+                .setFilter(new FaultFilter(List.of(FaultKind.CRASH), List.of("crash:a*"), List.of("*.1")))
+                .setMode(SearchOptions.Mode.WHOLE_RUN)
+                .setPacking(SearchOptions.Packing.OFF)
+                .setConfirmCount(Integer.MAX_VALUE)
+                .setClassBy(List.of("device"))
+                .setWarmStart(List.of(EXPERIMENT))
+                .build();
+
+        assertThat(SolverCodec.decodeOptions(SolverCodec.encodeOptions(options))).isEqualTo(options);
+    }
+
+    @Test
+    void tasksAndResultsSurviveEncoding() {
+        for (Task task : List.of(new Task.Run(1, -2, 3, EXPERIMENT, Purpose.CONFIRMATION, true), new Task.Solve(1, 2, 3, BYTES), new Task.Solve(0, 0, 0, ByteString.EMPTY))) {
+            assertThat(SolverCodec.decodeTask(SolverCodec.encodeTask(task))).isEqualTo(task);
+        }
+        for (TaskResult result : List.of(
+                new TaskResult.Ran(1, JUDGEMENT, BYTES, 2),
+                new TaskResult.Ran(0, new Judgement(Outcome.PASS, "", 0, null, null), ByteString.EMPTY, 0),
+                new TaskResult.Solved(1, BYTES))) {
+            assertThat(SolverCodec.decodeResult(SolverCodec.encodeResult(result))).isEqualTo(result);
+        }
+    }
+
+    @Test
+    void exportedRecordsSurviveEncoding() {
+        BitSet requests = BitSet.valueOf(new long[] {5, 1});
+        Finding finding = new Finding("id", CAUSE, EXPERIMENT, 2, JUDGEMENT, 9, requests);
+        FailingSet set = new FailingSet(3, requests, EXPERIMENT.faults(), "id", true);
+        CountedExperiment counted = new CountedExperiment(EXPERIMENT, JUDGEMENT, Purpose.AUDIT, 4);
+
+        assertThat(SolverCodec.decodeFinding(SolverCodec.encodeFinding(finding))).isEqualTo(finding);
+        assertThat(SolverCodec.decodeFailingSet(SolverCodec.encodeFailingSet(set))).isEqualTo(set);
+        assertThat(SolverCodec.decodeCountedExperiment(SolverCodec.encodeCountedExperiment(counted))).isEqualTo(counted);
+    }
+}
