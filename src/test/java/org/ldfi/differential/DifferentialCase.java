@@ -18,7 +18,12 @@ import org.ldfi.target.meshfile.MeshFile;
 /** One campaign on a hostile mesh. {@code seed} chooses the schedule and the opaque spans. */
 public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opacity opacity) {
     /** The sizes of a case that agreed with the oracle. */
-    public record Summary(long experimentCount, long oracleExperimentCount, long failingSetCount, boolean fellBack, boolean hasNotice) {}
+    public record Summary(
+            long experimentCount,
+            long oracleExperimentCount,
+            long failingSetCount,
+            boolean fellBack,
+            boolean hasNotice) {}
 
     private static final int MAX_POINTS_FOR_FOUR_FAULTS = 18;
     private static final List<String> EXCLUDED_GLOBS =
@@ -87,7 +92,9 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         Target target = lie.wrapTarget(new Emulator(mesh), seed);
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
         new SimulatedCampaign(search, () -> target, seed).runToEnd(unused -> {});
-        assertThat(search.getStatus()).as("status with notices %s", search.getNotices()).isEqualTo(Search.Status.COMPLETE);
+        assertThat(search.getStatus())
+                .as("status with notices %s", search.getNotices())
+                .isEqualTo(Search.Status.COMPLETE);
         SearchAssertions.assertAnswerFitsRuns(search);
         SearchAssertions.assertFindingsReplay(search, target);
         if (search.getNotices().isEmpty()) {
@@ -97,14 +104,19 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         try {
             answers.assertEqualSets(search);
         } catch (AssertionError difference) {
-            throw new AssertionError("after the notices " + search.getNotices() + ": " + difference.getMessage(), difference);
+            throw new AssertionError(
+                    "after the notices " + search.getNotices() + ": " + difference.getMessage(), difference);
         }
         return summarizeSearch(search, answers);
     }
 
     private Summary summarizeSearch(Search search, OracleAnswers answers) {
-        return new Summary(search.getExperimentCount(), answers.getExperimentCount(), answers.getSetCount(),
-                search.getMode() != options.mode(), !search.getNotices().isEmpty());
+        return new Summary(
+                search.getExperimentCount(),
+                answers.getExperimentCount(),
+                answers.getSetCount(),
+                search.getMode() != options.mode(),
+                !search.getNotices().isEmpty());
     }
 
     /** Returns the seed, the options and the mesh file. */

@@ -30,15 +30,26 @@ public final class EvidenceEdits {
         List<Span> spans = evidence.spans().stream().filter(isHidden.negate()).toList();
         Map<Long, List<Span>> childrenByParent = spans.stream().collect(Collectors.groupingBy(Span::parent));
         return editSpans(withSpans(evidence, spans), span -> {
-            int childCount = span.childCount() - (int) evidence.spans().stream()
-                    .filter(child -> child.parent() == span.id() && isHidden.test(child))
-                    .count();
+            int childCount = span.childCount()
+                    - (int) evidence.spans().stream()
+                            .filter(child -> child.parent() == span.id() && isHidden.test(child))
+                            .count();
             int stage = (int) childrenByParent.get(span.parent()).stream()
                     .mapToInt(Span::stage)
                     .filter(siblingStage -> siblingStage < span.stage())
                     .distinct()
                     .count();
-            return new Span(span.id(), span.parent(), span.name(), span.startMs(), span.endMs(), span.result(), childCount, stage, span.group(), span.kind());
+            return new Span(
+                    span.id(),
+                    span.parent(),
+                    span.name(),
+                    span.startMs(),
+                    span.endMs(),
+                    span.result(),
+                    childCount,
+                    stage,
+                    span.group(),
+                    span.kind());
         });
     }
 

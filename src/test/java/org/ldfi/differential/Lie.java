@@ -47,15 +47,28 @@ public enum Lie {
             Predicate<Fault> isChosen = fault -> EvidenceEdits.isChosen(fault.getId(), seed, FAULT_PERIOD);
             Evidence evidence = target.run(experiment);
             return switch (this) {
-                case HIDDEN_ADDITIONS -> EvidenceEdits.hideSpans(evidence, span -> span.kind() instanceof SpanKind.CounterAdd);
-                case HIDDEN_COUNTERS -> EvidenceEdits.hideSpans(evidence, span -> span.kind() instanceof SpanKind.CounterAdd || span.kind() instanceof SpanKind.CounterTest);
-                case HIDDEN_ATTRIBUTE_TESTS -> EvidenceEdits.hideSpans(evidence, span -> span.kind() instanceof SpanKind.AttributeTest);
+                case HIDDEN_ADDITIONS ->
+                    EvidenceEdits.hideSpans(evidence, span -> span.kind() instanceof SpanKind.CounterAdd);
+                case HIDDEN_COUNTERS ->
+                    EvidenceEdits.hideSpans(
+                            evidence,
+                            span -> span.kind() instanceof SpanKind.CounterAdd
+                                    || span.kind() instanceof SpanKind.CounterTest);
+                case HIDDEN_ATTRIBUTE_TESTS ->
+                    EvidenceEdits.hideSpans(evidence, span -> span.kind() instanceof SpanKind.AttributeTest);
                 case HIDDEN_INTERACTION -> countTimeouts(evidence) >= 2 ? failRun(evidence) : evidence;
-                case WRONG_INPUT -> EvidenceEdits.editSpans(evidence, span -> isChosenRpc(span, seed) ? EvidenceEdits.withInput(span, "shared") : span);
-                case WRONG_TIMEOUT -> EvidenceEdits.editSpans(evidence, span -> isChosenRpc(span, seed) ? extendTimeout(span) : span);
-                case WRONG_GROUP -> EvidenceEdits.editSpans(evidence, span -> span.name().equals("handler") ? span : EvidenceEdits.withGroup(span, "all"));
+                case WRONG_INPUT ->
+                    EvidenceEdits.editSpans(
+                            evidence, span -> isChosenRpc(span, seed) ? EvidenceEdits.withInput(span, "shared") : span);
+                case WRONG_TIMEOUT ->
+                    EvidenceEdits.editSpans(evidence, span -> isChosenRpc(span, seed) ? extendTimeout(span) : span);
+                case WRONG_GROUP ->
+                    EvidenceEdits.editSpans(
+                            evidence,
+                            span -> span.name().equals("handler") ? span : EvidenceEdits.withGroup(span, "all"));
                 case IGNORED_FAULT -> target.run(removeFaults(experiment, isChosen));
-                case LOST_SPAN -> hasReachedFault(experiment, evidence, isChosen) ? removeFirstSpan(evidence) : evidence;
+                case LOST_SPAN ->
+                    hasReachedFault(experiment, evidence, isChosen) ? removeFirstSpan(evidence) : evidence;
                 case EXIT -> {
                     if (hasReachedFault(experiment, evidence, isChosen)) {
                         throw new TargetException("the target exited with code 1");
@@ -67,17 +80,20 @@ public enum Lie {
     }
 
     private static boolean isChosenRpc(Span span, long seed) {
-        return span.kind() instanceof SpanKind.Rpc && EvidenceEdits.isChosen(SpanNames.getCallName(span.name()), seed, 2);
+        return span.kind() instanceof SpanKind.Rpc
+                && EvidenceEdits.isChosen(SpanNames.getCallName(span.name()), seed, 2);
     }
 
     private static Span extendTimeout(Span span) {
         SpanKind.Rpc rpc = (SpanKind.Rpc) span.kind();
-        return EvidenceEdits.withKind(span, new SpanKind.Rpc(rpc.instance(), rpc.timeoutMs() + 5, rpc.latencyMs(), rpc.input()));
+        return EvidenceEdits.withKind(
+                span, new SpanKind.Rpc(rpc.instance(), rpc.timeoutMs() + 5, rpc.latencyMs(), rpc.input()));
     }
 
     private static long countTimeouts(Evidence evidence) {
         return evidence.spans().stream()
-                .filter(span -> span.kind() instanceof SpanKind.Rpc && span.result().equals(Results.TIMEOUT))
+                .filter(span ->
+                        span.kind() instanceof SpanKind.Rpc && span.result().equals(Results.TIMEOUT))
                 .count();
     }
 
@@ -85,22 +101,27 @@ public enum Lie {
         if (!Boolean.TRUE.equals(evidence.passed())) {
             return evidence;
         }
-        Evidence edited = EvidenceEdits.editSpans(evidence, span -> span.parent() == Span.NO_PARENT ? EvidenceEdits.withResult(span, "overloaded") : span);
+        Evidence edited = EvidenceEdits.editSpans(
+                evidence,
+                span -> span.parent() == Span.NO_PARENT ? EvidenceEdits.withResult(span, "overloaded") : span);
         return EvidenceEdits.withOutcome(edited, false);
     }
 
     private static Experiment removeFaults(Experiment experiment, Predicate<Fault> isRemoved) {
-        List<Fault> faults = experiment.faults().faults().stream().filter(isRemoved.negate()).toList();
+        List<Fault> faults =
+                experiment.faults().faults().stream().filter(isRemoved.negate()).toList();
         return new Experiment(experiment.seed(), experiment.request(), new FaultSet(faults));
     }
 
     /** Only a reached fault may have an effect: even the oracle relies on that. */
     private static boolean hasReachedFault(Experiment experiment, Evidence evidence, Predicate<Fault> isChosen) {
         TraceNode root = EvidenceChecker.checkEvidence(experiment, evidence).getCompleteRoot();
-        return root != null && InjectionPoints.collectPoints(root, isChosen).stream().anyMatch(experiment.faults()::contains);
+        return root != null
+                && InjectionPoints.collectPoints(root, isChosen).stream().anyMatch(experiment.faults()::contains);
     }
 
     private static Evidence removeFirstSpan(Evidence evidence) {
-        return EvidenceEdits.withSpans(evidence, evidence.spans().subList(1, evidence.spans().size()));
+        return EvidenceEdits.withSpans(
+                evidence, evidence.spans().subList(1, evidence.spans().size()));
     }
 }

@@ -71,13 +71,16 @@ public final class SearchAssertions {
             }
             List<FaultSet> sets = setsByScope.computeIfAbsent(
                     new Experiment(experiment.seed(), experiment.request(), FaultSet.EMPTY),
-                    scope -> search.streamFailingSets(scope.seed(), options.requests().indexOf(scope.request()))
+                    scope -> search.streamFailingSets(
+                                    scope.seed(), options.requests().indexOf(scope.request()))
                             .map(FailingSet::faults)
                             .toList());
             boolean fits = counted.judgement().outcome() == Outcome.PASS
                     ? !sets.contains(faults)
                     : sets.stream().anyMatch(set -> faults.faults().containsAll(set.faults()))
-                            && sets.stream().noneMatch(set -> set.size() > faults.size() && set.faults().containsAll(faults.faults()));
+                            && sets.stream()
+                                    .noneMatch(set -> set.size() > faults.size()
+                                            && set.faults().containsAll(faults.faults()));
             if (!fits) {
                 throw new AssertionError("the answer contradicts " + counted + "; notices: " + search.getNotices());
             }

@@ -38,15 +38,21 @@ class EvidenceCheckerTest {
 
     @Test
     void passesCompleteEvidenceAndListsItsPoints() {
-        CheckedEvidence checked = checkEvidence(EVIDENCE, "drop-request:play@2", "drop-request:play@1/charge@11", "drop-request:charge@1");
+        CheckedEvidence checked = checkEvidence(
+                EVIDENCE, "drop-request:play@2", "drop-request:play@1/charge@11", "drop-request:charge@1");
 
         assertThat(checked.judgement().outcome()).isEqualTo(Outcome.PASS);
         assertThat(checked.judgement().targetVersion()).isEqualTo("v1");
         assertThat(checked.root().getChildren()).extracting(TraceNode::getName).containsExactly("is-tv", "play@1");
         assertThat(InjectionPoints.collectPoints(checked.root(), FaultFilter.DEFAULT.toPredicate()))
                 .extracting(Fault::getId)
-                .containsExactlyInAnyOrder("crash:gateway.0", "drop-request:play@1", "drop-response:play@1",
-                        "crash:billing.0", "drop-request:play@1/charge@1", "drop-response:play@1/charge@1");
+                .containsExactlyInAnyOrder(
+                        "crash:gateway.0",
+                        "drop-request:play@1",
+                        "drop-response:play@1",
+                        "crash:billing.0",
+                        "drop-request:play@1/charge@1",
+                        "drop-response:play@1/charge@1");
     }
 
     @Test
@@ -69,7 +75,9 @@ class EvidenceCheckerTest {
     void failsSpansThatDoNotFormOneTree() {
         assertMissing(addSpans(createSpan(6, 4, "extra", "ok", 0, INTERNAL)), "more children");
         assertMissing(addSpans(createSpan(6, 99, "orphan", "ok", 0, INTERNAL)), "parent is absent");
-        assertMissing(addSpans(createSpan(6, 7, "a", "ok", 1, INTERNAL), createSpan(7, 6, "b", "ok", 1, INTERNAL)), "its descendant");
+        assertMissing(
+                addSpans(createSpan(6, 7, "a", "ok", 1, INTERNAL), createSpan(7, 6, "b", "ok", 1, INTERNAL)),
+                "its descendant");
         assertMissing(addSpans(createSpan(6, 6, "a", "ok", 1, INTERNAL)), "its descendant");
         assertMissing(addSpans(SPANS.get(4)), "same id");
         assertMissing(addSpans(createSpan(6, Span.NO_PARENT, "run", "pass", 0, INTERNAL)), "more than one root");
@@ -99,7 +107,10 @@ class EvidenceCheckerTest {
         assertMissing(withoutHandler, "response from a crashed instance", "crash:billing.0");
         assertMissing(withoutHandler, "no handler under a delivered request at span 'charge@1' of play@1/charge@1");
         assertMissing(editSpan(4, span -> EvidenceEdits.withResult(span, "error")), "differs from its handler");
-        assertThat(checkEvidence(timedOut, "drop-response:play@1/charge@1").judgement().outcome()).isEqualTo(Outcome.PASS);
+        assertThat(checkEvidence(timedOut, "drop-response:play@1/charge@1")
+                        .judgement()
+                        .outcome())
+                .isEqualTo(Outcome.PASS);
     }
 
     @Test
@@ -109,14 +120,18 @@ class EvidenceCheckerTest {
 
     @Test
     void judgementDoesNotDependOnSpanOrderOrIds() {
-        Evidence damaged = EvidenceEdits.withSpans(EVIDENCE, List.of(SPANS.get(0), SPANS.get(1), SPANS.get(3), SPANS.get(5)));
+        Evidence damaged =
+                EvidenceEdits.withSpans(EVIDENCE, List.of(SPANS.get(0), SPANS.get(1), SPANS.get(3), SPANS.get(5)));
         Random random = new Random(1);
         for (Evidence evidence : List.of(EVIDENCE, damaged)) {
             Judgement expected = checkEvidence(evidence).judgement();
             for (int trial = 0; trial < 20; trial++) {
-                List<Span> spans = new ArrayList<>(EvidenceEdits.reorderSpans(evidence).spans());
+                List<Span> spans =
+                        new ArrayList<>(EvidenceEdits.reorderSpans(evidence).spans());
                 Collections.shuffle(spans, random);
-                assertThat(checkEvidence(EvidenceEdits.withSpans(evidence, spans)).judgement()).isEqualTo(expected);
+                assertThat(checkEvidence(EvidenceEdits.withSpans(evidence, spans))
+                                .judgement())
+                        .isEqualTo(expected);
             }
         }
     }
@@ -137,10 +152,15 @@ class EvidenceCheckerTest {
                 editSpan(3, span -> EvidenceEdits.withResult(span, "timeout")),
                 editSpan(3, span -> EvidenceEdits.withInput(span, "other")),
                 editSpan(3, span -> EvidenceEdits.withKind(span, createRpc("billing.1"))),
-                EvidenceEdits.editSpans(EVIDENCE, span -> span.id() == 3 || span.id() == 5 ? EvidenceEdits.withIds(span, span.id(), 2 - span.parent()) : span));
+                EvidenceEdits.editSpans(
+                        EVIDENCE,
+                        span -> span.id() == 3 || span.id() == 5
+                                ? EvidenceEdits.withIds(span, span.id(), 2 - span.parent())
+                                : span));
 
         Set<Long> digests = new HashSet<>();
-        variants.forEach(evidence -> digests.add(checkEvidence(evidence).judgement().evidenceDigest()));
+        variants.forEach(
+                evidence -> digests.add(checkEvidence(evidence).judgement().evidenceDigest()));
 
         assertThat(digests).hasSameSizeAs(variants);
     }
@@ -153,7 +173,8 @@ class EvidenceCheckerTest {
             spans.add(createSpan(id, id - 1, "step-" + id, "error", id < depth ? 1 : 0, INTERNAL));
         }
 
-        Judgement judgement = checkEvidence(new Evidence(false, null, null, true, true, spans)).judgement();
+        Judgement judgement = checkEvidence(new Evidence(false, null, null, true, true, spans))
+                .judgement();
 
         assertThat(judgement.outcome()).isEqualTo(Outcome.VIOLATION);
         assertThat(judgement.cause().subject()).isEqualTo("step-" + depth);

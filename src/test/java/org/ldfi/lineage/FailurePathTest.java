@@ -30,15 +30,24 @@ class FailurePathTest {
     void playbackHasOneCauseForEachDefect() {
         assertThat(countSetsByCause("playback", 3))
                 .isEqualTo(Map.of(
-                        new Cause(Outcome.MISSING_EVIDENCE, "", "export-0", "no attempt succeeded"), 9L,
-                        createViolation("", "slots", "final count at least 2"), 27L,
-                        createViolation("cdn-picker", "cold-read", "no attempt succeeded"), 74L,
-                        createViolation("cdn-picker", "stale-map", "returned invalid"), 27L,
-                        createViolation("drm", "drm-vault.get", "no attempt succeeded"), 1L,
-                        createViolation("drm", "tv-cert", "no attempt succeeded"), 1L,
-                        createViolation("gate", "gate-retries", "counter limit reached"), 326L,
-                        createViolation("gateway", "hints", "returned invalid"), 25L,
-                        createViolation("steering-agg", "history-store-fallback", "returned invalid"), 113L));
+                        new Cause(Outcome.MISSING_EVIDENCE, "", "export-0", "no attempt succeeded"),
+                        9L,
+                        createViolation("", "slots", "final count at least 2"),
+                        27L,
+                        createViolation("cdn-picker", "cold-read", "no attempt succeeded"),
+                        74L,
+                        createViolation("cdn-picker", "stale-map", "returned invalid"),
+                        27L,
+                        createViolation("drm", "drm-vault.get", "no attempt succeeded"),
+                        1L,
+                        createViolation("drm", "tv-cert", "no attempt succeeded"),
+                        1L,
+                        createViolation("gate", "gate-retries", "counter limit reached"),
+                        326L,
+                        createViolation("gateway", "hints", "returned invalid"),
+                        25L,
+                        createViolation("steering-agg", "history-store-fallback", "returned invalid"),
+                        113L));
     }
 
     @Test
@@ -53,20 +62,26 @@ class FailurePathTest {
     void pathLeadsFromTheRootThroughTheFirstFailedHandler() throws TargetException {
         Mesh mesh = ExampleFiles.readMesh("example");
         FaultSet faults = FaultSet.parse(List.of(
-                "drop-request:gateway.play@1/billing.charge@1", "drop-request:gateway.play@1/billing.charge@2", "crash:gateway.1"));
+                "drop-request:gateway.play@1/billing.charge@1",
+                "drop-request:gateway.play@1/billing.charge@2",
+                "crash:gateway.1"));
         Experiment experiment = new Experiment(1, mesh.requests().get(0), faults);
 
-        FailurePath path = FailurePath.traceFailure(
-                EvidenceChecker.checkEvidence(experiment, new Emulator(mesh).run(experiment)).root());
+        FailurePath path =
+                FailurePath.traceFailure(EvidenceChecker.checkEvidence(experiment, new Emulator(mesh).run(experiment))
+                        .root());
 
         assertThat(path.nodes())
                 .extracting(TraceNode::getName)
-                .containsExactly("run", "gateway.play", "gateway.play@1", "handler", "billing.charge", "billing.charge@2");
+                .containsExactly(
+                        "run", "gateway.play", "gateway.play@1", "handler", "billing.charge", "billing.charge@2");
     }
 
     @Test
     void skipsARecoveredCallInAFlatTraceWithStatusCodes() {
-        Cause cause = findCause("status 502", "crash:db.0",
+        Cause cause = findCause(
+                "status 502",
+                "crash:db.0",
                 createSpan(0, Span.NO_PARENT, "run", "fail", 1, INTERNAL),
                 createSpan(1, 0, "front@1", "502", 1, createRpc("front.0")),
                 createSpan(2, 1, "handler", "502", 3, INTERNAL),
@@ -100,7 +115,9 @@ class FailurePathTest {
         return ExampleFiles.readExpectedSets(name, maxFaults).parallelStream()
                 .map(faults -> new Experiment(1, mesh.requests().get(0), faults))
                 .collect(Collectors.groupingBy(
-                        experiment -> SearchAssertions.judgeExperiment(emulator, experiment).cause(), Collectors.counting()));
+                        experiment -> SearchAssertions.judgeExperiment(emulator, experiment)
+                                .cause(),
+                        Collectors.counting()));
     }
 
     private static Cause createViolation(String service, String subject, String mechanism) {

@@ -38,7 +38,8 @@ class ExhaustiveSearchTest {
     void equalsTheExpectedFile(String name, int maxFaults) {
         Mesh mesh = ExampleFiles.readMesh(name);
         Emulator emulator = new Emulator(mesh);
-        ExhaustiveSearch search = new ExhaustiveSearch(() -> emulator, EvidenceChecker::judgeRun, FaultFilter.DEFAULT, maxFaults, maxFaults, 4);
+        ExhaustiveSearch search = new ExhaustiveSearch(
+                () -> emulator, EvidenceChecker::judgeRun, FaultFilter.DEFAULT, maxFaults, maxFaults, 4);
 
         assertThat(search.findFailingSets(1, mesh.requests().get(0)).failingSets())
                 .isEqualTo(ExampleFiles.readExpectedSets(name, maxFaults));
@@ -54,7 +55,8 @@ class ExhaustiveSearchTest {
                 injectedFaults.addAll(experiment.faults().faults());
                 return emulator.run(experiment);
             };
-            List<FaultSet> actual = new ExhaustiveSearch(() -> recorder, EvidenceChecker::judgeRun, FaultFilter.DEFAULT, 2, 2, 1)
+            List<FaultSet> actual = new ExhaustiveSearch(
+                            () -> recorder, EvidenceChecker::judgeRun, FaultFilter.DEFAULT, 2, 2, 1)
                     .findFailingSets(1, mesh.requests().get(0))
                     .failingSets();
 
@@ -64,7 +66,9 @@ class ExhaustiveSearchTest {
             for (FaultSet set : subsets.stream().sorted().toList()) {
                 Experiment experiment = new Experiment(1, mesh.requests().get(0), set);
                 if (expected.stream().noneMatch(smaller -> set.faults().containsAll(smaller.faults()))
-                        && SearchAssertions.judgeExperiment(emulator, experiment).outcome() != Outcome.PASS) {
+                        && SearchAssertions.judgeExperiment(emulator, experiment)
+                                        .outcome()
+                                != Outcome.PASS) {
                     expected.add(set);
                 }
             }
@@ -87,12 +91,14 @@ class ExhaustiveSearchTest {
 
     @Test
     void keepsToTheFilterAndTheCrashLimit() {
-        FaultFilter filter = new FaultFilter(List.of(FaultKind.CRASH, FaultKind.DROP_REQUEST), List.of(), List.of("*cdn*"));
+        FaultFilter filter =
+                new FaultFilter(List.of(FaultKind.CRASH, FaultKind.DROP_REQUEST), List.of(), List.of("*cdn*"));
 
         assertThat(findSets(() -> EMULATOR, filter, 1).failingSets())
                 .isNotEmpty()
                 .isEqualTo(EXPECTED_SETS.stream()
-                        .filter(set -> set.countCrashes() <= 1 && set.faults().stream().allMatch(filter.toPredicate()))
+                        .filter(set ->
+                                set.countCrashes() <= 1 && set.faults().stream().allMatch(filter.toPredicate()))
                         .toList());
     }
 
@@ -107,10 +113,13 @@ class ExhaustiveSearchTest {
             return EMULATOR.run(experiment);
         };
 
-        ExhaustiveSearch.Answer answer = findSets(() -> {
-            openCount.incrementAndGet();
-            return flaky;
-        }, FaultFilter.DEFAULT, 3);
+        ExhaustiveSearch.Answer answer = findSets(
+                () -> {
+                    openCount.incrementAndGet();
+                    return flaky;
+                },
+                FaultFilter.DEFAULT,
+                3);
 
         assertThat(answer.failingSets()).isEqualTo(EXPECTED_SETS);
         assertThat(openCount.get()).isGreaterThan(2 * (int) answer.experimentCount());
@@ -143,7 +152,8 @@ class ExhaustiveSearchTest {
             return EMULATOR.run(experiment);
         };
 
-        assertThatThrownBy(() -> findSets(() -> refusing, FaultFilter.DEFAULT, 3)).isInstanceOf(InputException.class);
+        assertThatThrownBy(() -> findSets(() -> refusing, FaultFilter.DEFAULT, 3))
+                .isInstanceOf(InputException.class);
     }
 
     private static ExhaustiveSearch.Answer findSets(Supplier<Target> targets, FaultFilter filter, int maxCrashes) {

@@ -37,7 +37,8 @@ final class ScriptedStrategy implements Strategy {
     public void start() {}
 
     @Override
-    public void acceptResult(Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs) {
+    public void acceptResult(
+            Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs) {
         acceptedExperiments.add(experiment);
     }
 

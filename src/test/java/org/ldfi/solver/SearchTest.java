@@ -25,7 +25,8 @@ class SearchTest {
     private static final Judgement PASS = new Judgement(Outcome.PASS, "", 1, null, "v1");
     private static final Judgement FAILURE = new Judgement(Outcome.VIOLATION, "error", 2, CAUSE, "v1");
 
-    private ScriptedStrategy strategy = new ScriptedStrategy(new OptionsBuilder(REQUESTS, 2).build(), Search.UNLIMITED_EXPERIMENTS);
+    private ScriptedStrategy strategy =
+            new ScriptedStrategy(new OptionsBuilder(REQUESTS, 2).build(), Search.UNLIMITED_EXPERIMENTS);
     private Search search = strategy.getSearch();
 
     @Test
@@ -40,7 +41,8 @@ class SearchTest {
 
         assertThat(search.getOpenTasks()).isEmpty();
         assertThat(strategy.acceptedExperiments).containsExactly(run.experiment());
-        assertThat(search.streamExperiments(0)).containsExactly(new CountedExperiment(run.experiment(), PASS, Purpose.CANDIDATE, 1));
+        assertThat(search.streamExperiments(0))
+                .containsExactly(new CountedExperiment(run.experiment(), PASS, Purpose.CANDIDATE, 1));
     }
 
     @Test
@@ -49,9 +51,11 @@ class SearchTest {
         long runId = getOpenRuns().get(0).id();
 
         for (long taskId : List.of(-1L, runId - 1, runId + 1, Long.MAX_VALUE)) {
-            assertThat(search.applyResult(new TaskResult.Ran(taskId, PASS, ByteString.EMPTY, 0))).isEqualTo(Search.Effect.IGNORED);
+            assertThat(search.applyResult(new TaskResult.Ran(taskId, PASS, ByteString.EMPTY, 0)))
+                    .isEqualTo(Search.Effect.IGNORED);
         }
-        assertThat(search.applyResult(new TaskResult.Solved(runId, ByteString.EMPTY))).isEqualTo(Search.Effect.IGNORED);
+        assertThat(search.applyResult(new TaskResult.Solved(runId, ByteString.EMPTY)))
+                .isEqualTo(Search.Effect.IGNORED);
         assertThat(search.getOpenTasks()).hasSize(1);
     }
 
@@ -63,7 +67,8 @@ class SearchTest {
         strategy.completeSize = 2;
         assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
 
-        assertThat(applyJudgement(run, new Judgement(Outcome.PASS, "", 99, null, "v1"))).isEqualTo(Search.Effect.CONTRADICTED);
+        assertThat(applyJudgement(run, new Judgement(Outcome.PASS, "", 99, null, "v1")))
+                .isEqualTo(Search.Effect.CONTRADICTED);
 
         assertThat(search.getStatus()).isEqualTo(Search.Status.NONDETERMINISTIC);
         assertThat(search.getCompleteSize()).isEqualTo(-1);
@@ -139,7 +144,8 @@ class SearchTest {
             failOpenRuns();
 
             assertThat(search.getFindings())
-                    .containsExactly(new Finding("e76ee39fde1b", CAUSE, createExperiment("b"), 0, FAILURE, 5, createAllRequests()));
+                    .containsExactly(new Finding(
+                            "e76ee39fde1b", CAUSE, createExperiment("b"), 0, FAILURE, 5, createAllRequests()));
         }
     }
 
@@ -213,11 +219,14 @@ class SearchTest {
     }
 
     private void requestSets(String... sets) {
-        strategy.performAction(context -> List.of(sets).forEach(set -> context.requestExperiment(createExperiment(set), Purpose.CANDIDATE, 0, 1)));
+        strategy.performAction(context -> List.of(sets)
+                .forEach(set -> context.requestExperiment(createExperiment(set), Purpose.CANDIDATE, 0, 1)));
     }
 
     private void reportSets(String... sets) {
-        strategy.performAction(context -> List.of(sets).forEach(set -> context.reportFailingSet(1, createAllRequests(), createExperiment(set).faults(), CAUSE, 1)));
+        strategy.performAction(context -> List.of(sets)
+                .forEach(set -> context.reportFailingSet(
+                        1, createAllRequests(), createExperiment(set).faults(), CAUSE, 1)));
     }
 
     private void failOpenRuns() {
@@ -240,7 +249,11 @@ class SearchTest {
 
     /** Crashes the instances in {@code instances}, which are separated by spaces. */
     private static Experiment createExperiment(String instances) {
-        List<String> ids = Pattern.compile(" ").splitAsStream(instances).filter(name -> !name.isEmpty()).map(name -> "crash:" + name).toList();
+        List<String> ids = Pattern.compile(" ")
+                .splitAsStream(instances)
+                .filter(name -> !name.isEmpty())
+                .map(name -> "crash:" + name)
+                .toList();
         return new Experiment(1, REQUESTS.get(0), FaultSet.parse(ids));
     }
 }

@@ -19,9 +19,11 @@ import org.ldfi.model.Request;
 
 class SolverCodecTest {
     private static final Request REQUEST = new Request(Map.of("device", "tv", "région", ""));
-    private static final Experiment EXPERIMENT = new Experiment(-7, REQUEST, FaultSet.parse(List.of("crash:a.0", "drop-request:a:b c@1")));
+    private static final Experiment EXPERIMENT =
+            new Experiment(-7, REQUEST, FaultSet.parse(List.of("crash:a.0", "drop-request:a:b c@1")));
     private static final Cause CAUSE = new Cause(Outcome.MISSING_EVIDENCE, "service", "subject", "mechanism");
-    private static final Judgement JUDGEMENT = new Judgement(Outcome.MISSING_EVIDENCE, "reason", -3, CAUSE, "", "differs");
+    private static final Judgement JUDGEMENT =
+            new Judgement(Outcome.MISSING_EVIDENCE, "reason", -3, CAUSE, "", "differs");
     private static final ByteString BYTES = ByteString.copyFromUtf8("bytes");
 
     @Test
@@ -37,19 +39,24 @@ class SolverCodecTest {
                 .setWarmStart(List.of(EXPERIMENT))
                 .build();
 
-        assertThat(SolverCodec.decodeOptions(SolverCodec.encodeOptions(options))).isEqualTo(options);
+        assertThat(SolverCodec.decodeOptions(SolverCodec.encodeOptions(options)))
+                .isEqualTo(options);
     }
 
     @Test
     void tasksAndResultsSurviveEncoding() {
-        for (Task task : List.of(new Task.Run(1, -2, 3, EXPERIMENT, Purpose.CONFIRMATION, true), new Task.Solve(1, 2, 3, BYTES), new Task.Solve(0, 0, 0, ByteString.EMPTY))) {
+        for (Task task : List.of(
+                new Task.Run(1, -2, 3, EXPERIMENT, Purpose.CONFIRMATION, true),
+                new Task.Solve(1, 2, 3, BYTES),
+                new Task.Solve(0, 0, 0, ByteString.EMPTY))) {
             assertThat(SolverCodec.decodeTask(SolverCodec.encodeTask(task))).isEqualTo(task);
         }
         for (TaskResult result : List.of(
                 new TaskResult.Ran(1, JUDGEMENT, BYTES, 2),
                 new TaskResult.Ran(0, new Judgement(Outcome.PASS, "", 0, null, null), ByteString.EMPTY, 0),
                 new TaskResult.Solved(1, BYTES))) {
-            assertThat(SolverCodec.decodeResult(SolverCodec.encodeResult(result))).isEqualTo(result);
+            assertThat(SolverCodec.decodeResult(SolverCodec.encodeResult(result)))
+                    .isEqualTo(result);
         }
     }
 
@@ -60,8 +67,11 @@ class SolverCodecTest {
         FailingSet set = new FailingSet(3, requests, EXPERIMENT.faults(), "id", true);
         CountedExperiment counted = new CountedExperiment(EXPERIMENT, JUDGEMENT, Purpose.AUDIT, 4);
 
-        assertThat(SolverCodec.decodeFinding(SolverCodec.encodeFinding(finding))).isEqualTo(finding);
-        assertThat(SolverCodec.decodeFailingSet(SolverCodec.encodeFailingSet(set))).isEqualTo(set);
-        assertThat(SolverCodec.decodeCountedExperiment(SolverCodec.encodeCountedExperiment(counted))).isEqualTo(counted);
+        assertThat(SolverCodec.decodeFinding(SolverCodec.encodeFinding(finding)))
+                .isEqualTo(finding);
+        assertThat(SolverCodec.decodeFailingSet(SolverCodec.encodeFailingSet(set)))
+                .isEqualTo(set);
+        assertThat(SolverCodec.decodeCountedExperiment(SolverCodec.encodeCountedExperiment(counted)))
+                .isEqualTo(counted);
     }
 }

@@ -39,7 +39,8 @@ class WholeRunStrategyTest {
 
     @Test
     void aTestOnAFallbackPathSplitsTheClassWhenItIsFirstSeen() {
-        assertThat(runSearch(FALLBACK_TARGET, createOptions(0)).getRequestClasses()).hasSize(1);
+        assertThat(runSearch(FALLBACK_TARGET, createOptions(0)).getRequestClasses())
+                .hasSize(1);
 
         Search search = runSearch(FALLBACK_TARGET, createOptions(2));
 
@@ -59,7 +60,9 @@ class WholeRunStrategyTest {
 
     @Test
     void declaredAttributesGroupRequestsWithoutTracedAttributes() {
-        Search search = runSearch(Opacity.ATTRIBUTES_UNTRACED.wrapTarget(FALLBACK_TARGET, 0), createOptions(2).setClassBy(List.of("device")));
+        Search search = runSearch(
+                Opacity.ATTRIBUTES_UNTRACED.wrapTarget(FALLBACK_TARGET, 0),
+                createOptions(2).setClassBy(List.of("device")));
 
         assertThat(search.getRequestClasses()).extracting(BitSet::toString).containsExactly("{0, 2, 3}", "{1}");
         assertThat(search.getPromises()).contains("class_by");
@@ -89,21 +92,29 @@ class WholeRunStrategyTest {
 
         Search search = runSearch(target, createOptions(1));
 
-        assertThat(search.streamFailingSets(1, 2).map(set -> set.faults().toString())).contains("crash:disk.0");
-        assertThat(search.streamFailingSets(1, 1).map(set -> set.faults().toString())).doesNotContain("crash:disk.0");
+        assertThat(search.streamFailingSets(1, 2).map(set -> set.faults().toString()))
+                .contains("crash:disk.0");
+        assertThat(search.streamFailingSets(1, 1).map(set -> set.faults().toString()))
+                .doesNotContain("crash:disk.0");
     }
 
     @Test
     void keepsABoundedWindowAndSmallObservationsOverManyCandidates() throws InterruptedException {
         Mesh mesh = ExampleFiles.readMesh("playback-small");
         Emulator emulator = new Emulator(mesh);
-        SearchOptions options = new OptionsBuilder(mesh.requests().subList(0, 1), 2).setMode(SearchOptions.Mode.WHOLE_RUN).build();
+        SearchOptions options = new OptionsBuilder(mesh.requests().subList(0, 1), 2)
+                .setMode(SearchOptions.Mode.WHOLE_RUN)
+                .build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
 
         ParallelCampaign.Statistics statistics = new ParallelCampaign(search, () -> emulator, 0)
-                .runToEnd(ParallelCampaign.Schedule.FREE_RUNNING, 4, unused -> assertThat(search.getOpenTasks().size()).isLessThan(5000));
+                .runToEnd(
+                        ParallelCampaign.Schedule.FREE_RUNNING,
+                        4,
+                        unused -> assertThat(search.getOpenTasks().size()).isLessThan(5000));
 
-        assertThat(search.streamFailingSets(1, 0).map(FailingSet::faults).toList()).isEqualTo(ExampleFiles.readExpectedSets("playback-small", 2));
+        assertThat(search.streamFailingSets(1, 0).map(FailingSet::faults).toList())
+                .isEqualTo(ExampleFiles.readExpectedSets("playback-small", 2));
         assertThat(search.getExperimentCount()).isGreaterThan(30_000);
         assertThat(statistics.resultBytes()).isLessThan(10 * search.getExperimentCount());
     }
