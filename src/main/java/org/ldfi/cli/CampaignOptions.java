@@ -108,7 +108,11 @@ final class CampaignOptions {
         return experimentDelay;
     }
 
-    SearchOptions toSearchOptions(List<Request> requests, List<Experiment> warmStart, int searchWorkerCount) {
+    SearchOptions toSearchOptions(List<Request> requests, int searchWorkerCount) {
+        return toSearchOptions(requests, searchWorkerCount, List.of());
+    }
+
+    SearchOptions toSearchOptions(List<Request> requests, int searchWorkerCount, List<Experiment> warmStart) {
         checkRange("--max-faults", maxFaults, 0, MAX_FAULT_COUNT);
         checkRange("--confirm", confirmCount, 1, Integer.MAX_VALUE);
         checkRange("--audit", auditCount, 0, Integer.MAX_VALUE);

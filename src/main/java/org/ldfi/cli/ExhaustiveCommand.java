@@ -2,7 +2,6 @@ package org.ldfi.cli;
 
 import static org.ldfi.report.text.Formats.formatCount;
 
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.InputException;
@@ -34,8 +33,8 @@ final class ExhaustiveCommand extends Subcommand {
     public Integer call() {
         try (TargetFactory factory = targetOptions.readSpec().createFactory()) {
             int threadCount = campaignOptions.getWorkerCount(factory);
-            SearchOptions options = campaignOptions.toSearchOptions(
-                    requestsOption.readRequests(factory.getRequests()), List.of(), threadCount);
+            SearchOptions options =
+                    campaignOptions.toSearchOptions(requestsOption.readRequests(factory.getRequests()), threadCount);
             if (options.seeds().size() > 1) {
                 throw new InputException("exhaustive prints the sets of one --seed, but got " + options.seeds());
             }

@@ -20,7 +20,7 @@ public final class ExitCode {
     private ExitCode() {}
 
     /** Returns the exit code of a campaign that has ended with {@code findingCount} findings that fail the build. */
-    public static int ofCampaign(StopReason stopReason, int findingCount) {
+    public static int ofCampaign(StopReason stopReason, long findingCount) {
         if (stopReason == StopReason.INTERNAL_ERROR) {
             return INTERNAL_ERROR;
         }

@@ -20,7 +20,7 @@ final class ExportCommand extends Subcommand {
     private ClusterOption clusterOption;
 
     @Mixin
-    private OutputOption outputOption;
+    private OutputOptions outputOptions;
 
     @Override
     public Integer call() {
@@ -31,12 +31,14 @@ final class ExportCommand extends Subcommand {
                 throw new IncompleteException("campaign " + campaignId + " is still running; wait for it or cancel it");
             }
             CampaignDefinition definition = client.getDefinition(campaignId);
-            try (CampaignDirectoryWriter writer = outputOption.openWriter(Manifests.createManifest(definition, null))) {
+            try (CampaignDirectoryWriter writer =
+                    outputOptions.openWriter(Manifests.createManifest(definition, null))) {
                 if (!writer.getManifest().submissionKey().equals(definition.getSubmissionKey())) {
                     throw new InputException(writer.getDirectory().getPath()
                             + ": the directory holds another campaign with the same options; choose another --output");
                 }
-                return CampaignOutput.publishResult(client, status, writer, getOut());
+                ResultExporter.exportResult(client, status, writer);
+                return outputOptions.publishResult(writer.getDirectory(), getOut());
             }
         }
     }

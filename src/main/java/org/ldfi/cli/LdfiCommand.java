@@ -26,8 +26,8 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         sortOptions = false,
         subcommands = {
-            ShowCommand.class,
             RunCommand.class,
+            ShowCommand.class,
             ReplayCommand.class,
             CompareCommand.class,
             ReportCommand.class,

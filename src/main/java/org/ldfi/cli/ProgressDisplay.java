@@ -23,6 +23,7 @@ final class ProgressDisplay implements AutoCloseable {
     private static final String ERASE_LINE = "\r\033[K";
     private static final String DISABLE_WRAP = "\033[?7l";
     private static final String ENABLE_WRAP = "\033[?7h";
+    private static final long FIRST_PLAIN_LINE_MS = 1_000;
     private static final long MIN_PLAIN_INTERVAL_MS = 5_000;
     private static final long MAX_PLAIN_INTERVAL_MS = 300_000;
     private static final long RATE_WINDOW_MS = 120_000;
@@ -31,7 +32,7 @@ final class ProgressDisplay implements AutoCloseable {
     private final boolean isTerminal;
     private final Deque<CampaignSummary> recentSummaries = new ArrayDeque<>();
     private Set<String> shownMessages = Set.of();
-    private long nextPlainLineMs;
+    private long nextPlainLineMs = FIRST_PLAIN_LINE_MS;
 
     ProgressDisplay(PrintWriter err, boolean isTerminal) {
         this.err = err;
@@ -45,9 +46,6 @@ final class ProgressDisplay implements AutoCloseable {
 
     void update(CampaignStatus status) {
         CampaignSummary summary = status.getSummary();
-        if (!recentSummaries.isEmpty() && recentSummaries.getLast().getCurrentSize() != summary.getCurrentSize()) {
-            nextPlainLineMs = 0;
-        }
         recentSummaries.add(summary);
         while (summary.getElapsedMs() - recentSummaries.getFirst().getElapsedMs() > RATE_WINDOW_MS) {
             recentSummaries.removeFirst();

@@ -10,6 +10,7 @@ import java.util.Locale;
 import org.ldfi.model.Fault;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.story.CauseSentence;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultText;
 
@@ -31,11 +32,10 @@ final class ResultSummary {
         printField("work", ResultText.describeWork(result), out);
         printField("relies on", ResultText.describePromises(result), out);
         result.notices().forEach(notice -> printField("notice", notice, out));
-        printField("output", directory.toString(), out);
     }
 
     private static void printFinding(FindingRecord finding, CampaignResult result, Path directory, PrintWriter out) {
-        out.println(finding.id() + "  " + sanitizeText(finding.reason()));
+        out.println(finding.id() + "  " + sanitizeText(CauseSentence.describe(finding)));
         List<Fault> faults = finding.faults().faults();
         printField(
                 "faults",

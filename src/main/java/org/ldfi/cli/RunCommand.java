@@ -1,12 +1,13 @@
 package org.ldfi.cli;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.cli.report.ReportOptions;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
@@ -32,7 +33,7 @@ final class RunCommand extends Subcommand {
     private static final String STATE_DIRECTORY = "state";
 
     @Mixin
-    private OutputOption outputOption;
+    private OutputOptions outputOptions;
 
     @Option(
             names = "--cluster",
@@ -50,37 +51,47 @@ final class RunCommand extends Subcommand {
 
     private int runEmbedded() {
         TargetSpec spec = submissionOptions.readLocalSpec();
+        ReportOptions reportOptions = outputOptions.getReportOptions();
         try (TargetFactory factory = spec.createFactory()) {
             int workerCount = submissionOptions.getWorkerCount(factory);
-            SubmissionOptions.Submission submission =
-                    submissionOptions.createSubmission(spec, factory, workerCount, List.of(), getErr());
+            SubmissionOptions.Submission submission = submissionOptions.createSubmission(
+                    spec, factory, workerCount, reportOptions::readWarmStart, getErr());
             CampaignDefinition definition = submission.definition();
-            try (CampaignDirectoryWriter writer = outputOption.openWriter(Manifests.createManifest(definition, null))) {
+            try (CampaignDirectoryWriter writer =
+                    outputOptions.openWriter(Manifests.createManifest(definition, null))) {
                 CampaignDirectory directory = writer.getDirectory();
                 if (spec.runsCommands() && directory.hasResult()) {
                     checkTargetIsUnchanged(directory, submission.probe());
                 }
+                // The reports then take a slow target's traces from the campaign, and run nothing again.
+                TargetProvider.Factory targets = spec.runsCommands()
+                        ? () -> reportOptions.getRecorder().wrapTarget(factory.openTarget())
+                        : factory::openTarget;
                 try (EmbeddedCluster cluster = EmbeddedCluster.open(
-                        directory.getPath().resolve(STATE_DIRECTORY), workerCount, target -> factory::openTarget)) {
+                        directory.getPath().resolve(STATE_DIRECTORY), workerCount, pinnedTarget -> targets)) {
                     CampaignClient client = new CampaignClient(cluster.getClient());
                     long campaignId = submitCampaign(client, definition, writer);
-                    return CampaignOutput.publishResult(client, awaitEnd(client, campaignId), writer, getOut());
+                    ResultExporter.exportResult(client, awaitEnd(client, campaignId), writer);
                 }
+                return outputOptions.publishResult(directory, getOut());
             }
         }
     }
 
     private int runOnCluster(Path directory) {
         try (ClusterConnection cluster = new ClusterConnection(directory)) {
-            CampaignDefinition definition = submissionOptions.createClusterDefinition(cluster, List.of(), getErr());
-            try (CampaignDirectoryWriter writer = outputOption.openWriter(Manifests.createManifest(definition, null))) {
+            CampaignDefinition definition = submissionOptions.createClusterDefinition(
+                    cluster, outputOptions.getReportOptions()::readWarmStart, getErr());
+            try (CampaignDirectoryWriter writer =
+                    outputOptions.openWriter(Manifests.createManifest(definition, null))) {
                 if (definition.getTarget().getSpecification().isEmpty()
                         && writer.getDirectory().hasResult()) {
                     checkTargetIsUnchanged(writer.getDirectory(), null);
                 }
                 long campaignId = submitCampaign(cluster.getClient(), definition, writer);
                 CampaignStatus status = cluster.awaitEnd(campaignId, getErr());
-                return CampaignOutput.publishResult(cluster.getClient(), status, writer, getOut());
+                ResultExporter.exportResult(cluster.getClient(), status, writer);
+                return outputOptions.publishResult(writer.getDirectory(), getOut());
             }
         }
     }

@@ -43,6 +43,12 @@ final class SubmissionOptions {
     record Submission(
             CampaignDefinition definition, @Nullable CampaignSize probe) {}
 
+    /** Selects an earlier campaign's experiments that a campaign with {@code options} runs first. */
+    @FunctionalInterface
+    interface WarmStartReader {
+        List<Experiment> readWarmStart(SearchOptions options);
+    }
+
     /** Returns the target of an embedded run. */
     TargetSpec readLocalSpec() {
         if (registeredName != null) {
@@ -56,9 +62,8 @@ final class SubmissionOptions {
     }
 
     Submission createSubmission(
-            TargetSpec spec, TargetFactory factory, int workerCount, List<Experiment> warmStart, PrintWriter err) {
-        SearchOptions options = campaignOptions.toSearchOptions(
-                requestsOption.readRequests(factory.getRequests()), warmStart, workerCount);
+            TargetSpec spec, TargetFactory factory, int workerCount, WarmStartReader warmStart, PrintWriter err) {
+        SearchOptions options = createOptions(factory.getRequests(), workerCount, warmStart);
         CampaignDefinition definition = createDefinition(
                 options,
                 PinnedTarget.newBuilder()
@@ -68,7 +73,7 @@ final class SubmissionOptions {
         return new Submission(definition, probeTarget(spec, factory, options, err));
     }
 
-    CampaignDefinition createClusterDefinition(ClusterConnection cluster, List<Experiment> warmStart, PrintWriter err) {
+    CampaignDefinition createClusterDefinition(ClusterConnection cluster, WarmStartReader warmStart, PrintWriter err) {
         if (registeredName == null) {
             TargetSpec spec = targetOptions.readSpec();
             if (spec.runsCommands()) {
@@ -83,9 +88,14 @@ final class SubmissionOptions {
         if (targetOptions.findSpec() != null) {
             throw new InputException("more than one target is given: --target " + registeredName + " and another");
         }
-        SearchOptions options = campaignOptions.toSearchOptions(
-                requestsOption.readRequests(List.of(Request.EMPTY)), warmStart, countSlots(cluster));
+        SearchOptions options = createOptions(List.of(Request.EMPTY), countSlots(cluster), warmStart);
         return createDefinition(options, PinnedTarget.newBuilder().setName(registeredName));
+    }
+
+    private SearchOptions createOptions(List<Request> targetRequests, int workerCount, WarmStartReader warmStart) {
+        List<Request> requests = requestsOption.readRequests(targetRequests);
+        List<Experiment> experiments = warmStart.readWarmStart(campaignOptions.toSearchOptions(requests, workerCount));
+        return campaignOptions.toSearchOptions(requests, workerCount, experiments);
     }
 
     private CampaignDefinition createDefinition(SearchOptions options, PinnedTarget.Builder target) {

@@ -1,10 +1,15 @@
 package org.ldfi.cli;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
+import org.ldfi.report.compare.WarmStart;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.solver.SearchOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +28,12 @@ final class SubmitCommand extends Subcommand {
     @Option(names = "--resume", description = "Continue the campaign of --key, with the budgets of this command.")
     private boolean resumes;
 
+    @Option(
+            names = "--baseline",
+            paramLabel = "DIR",
+            description = "An earlier campaign's output directory, whose experiments run first.")
+    private @Nullable Path baselinePath;
+
     @Mixin
     private SubmissionOptions submissionOptions;
 
@@ -32,7 +43,8 @@ final class SubmitCommand extends Subcommand {
             throw new InputException("--resume needs the --key of the campaign to continue");
         }
         try (ClusterConnection cluster = clusterOption.connect()) {
-            CampaignDefinition definition = submissionOptions.createClusterDefinition(cluster, List.of(), getErr());
+            CampaignDefinition definition =
+                    submissionOptions.createClusterDefinition(cluster, this::readWarmStart, getErr());
             if (submissionKey != null) {
                 definition =
                         definition.toBuilder().setSubmissionKey(submissionKey).build();
@@ -46,5 +58,11 @@ final class SubmitCommand extends Subcommand {
             getOut().println(reply.getCampaignId());
             return ExitCode.OK;
         }
+    }
+
+    private List<Experiment> readWarmStart(SearchOptions options) {
+        return baselinePath == null
+                ? List.of()
+                : WarmStart.selectExperiments(CampaignDirectory.open(baselinePath), options);
     }
 }

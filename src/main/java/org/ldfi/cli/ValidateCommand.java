@@ -41,9 +41,7 @@ final class ValidateCommand extends Subcommand {
         TargetSpec spec = targetOptions.readSpec();
         try (TargetFactory factory = spec.createFactory()) {
             SearchOptions options = campaignOptions.toSearchOptions(
-                    requestsOption.readRequests(factory.getRequests()),
-                    List.of(),
-                    campaignOptions.getWorkerCount(factory));
+                    requestsOption.readRequests(factory.getRequests()), campaignOptions.getWorkerCount(factory));
             CampaignSize size = CampaignSize.measure(factory, options);
             if (size.points().isEmpty()) {
                 CampaignSize.checkHasPoints(factory, options);

@@ -1,15 +1,21 @@
 package org.ldfi.cli;
 
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.cli.report.ReportOptions;
+import org.ldfi.report.Report;
+import org.ldfi.report.format.HtmlReport;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignManifest;
+import org.ldfi.report.store.CampaignResult;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The option that chooses a campaign's output directory. */
-final class OutputOption {
+/** The options of {@code run} and {@code export} that choose the output directory and what its reports say. */
+final class OutputOptions {
     private static final Path DEFAULT_PARENT = Path.of("ldfi-output");
     private static final int MAX_NAME_LENGTH = 40;
 
@@ -19,8 +25,28 @@ final class OutputOption {
             description = "The output directory: new, empty or this campaign's. Default: a new one in ldfi-output.")
     private @Nullable Path path;
 
+    @Mixin
+    private ReportOptions reportOptions;
+
+    ReportOptions getReportOptions() {
+        return reportOptions;
+    }
+
     CampaignDirectoryWriter openWriter(CampaignManifest manifest) {
-        return CampaignDirectoryWriter.open(path == null ? chooseDefaultPath(manifest) : path, manifest);
+        Path outputPath = path == null ? chooseDefaultPath(manifest) : path;
+        reportOptions.validate(outputPath);
+        return CampaignDirectoryWriter.open(outputPath, manifest);
+    }
+
+    /** Prints the summary of an exported campaign, writes its reports, and returns the exit code. */
+    int publishResult(CampaignDirectory directory, PrintWriter out) {
+        CampaignResult result = directory.readResult();
+        ResultSummary.print(result, directory.getPath(), out);
+        Report report = reportOptions.writeReports(directory);
+        ResultSummary.printField(
+                "report", directory.getPath().resolve(HtmlReport.FILE_NAME).toString(), out);
+        ReportOptions.printStatuses(report, out);
+        return ExitCode.ofCampaign(result.stopReason(), report.countUnacceptedFindings());
     }
 
     /** Returns the directory of an interrupted run of this campaign, or else the first unused NAME, NAME-2, ... */
