@@ -51,7 +51,7 @@ public final class EvidenceChecker {
         }
         return new RunJudge.JudgedRun(
                 checked.judgement().outcome() == Outcome.PASS,
-                () -> InjectionPoints.collectPoints(Objects.requireNonNull(checked.root()), point -> true));
+                kinds -> InjectionPoints.collectPoints(Objects.requireNonNull(checked.root()), kinds, point -> true));
     }
 
     /** Judges an experiment whose target repeatedly failed. Only the first line of {@code message} is kept. */

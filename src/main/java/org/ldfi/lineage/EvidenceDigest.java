@@ -43,6 +43,13 @@ final class EvidenceDigest {
         if (kind instanceof SpanKind.Deadline deadline) {
             return mixValue(hash + 3, deadline.timeoutMs());
         }
+        if (kind instanceof SpanKind.Race race) {
+            long raceHash = mixValue(hash + 8, packPair(race.successes().hashCode(), Objects.hashCode(race.failureResult())));
+            for (SpanKind.Race.Branch branch : race.branches()) {
+                raceHash = mixValue(mixValue(raceHash, branch.name().hashCode()), branch.offsetMs());
+            }
+            return mixValue(raceHash, race.minSuccess());
+        }
         if (kind instanceof SpanKind.CounterAdd add) {
             return mixValue(hash + 4, add.key().hashCode());
         }

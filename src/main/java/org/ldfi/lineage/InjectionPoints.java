@@ -1,12 +1,18 @@
 package org.ldfi.lineage;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
 
@@ -15,30 +21,95 @@ import org.ldfi.model.TraceNode;
  * the whole-run search rely on that alone, for every kind of fault.
  */
 public final class InjectionPoints {
-    private record Visit(TraceNode node, String pathPrefix) {}
+    private static final String STEP_RANGE_PREFIX = "(steps-";
+
+    private record Visit(TraceNode node, String pathPrefix, @Nullable String instance) {}
 
     private InjectionPoints() {}
 
-    /** Returns the points under {@code root} that {@code isInScope} accepts, in breadth-first order. */
+    /** Returns the points of every kind under {@code root} that {@code isInScope} accepts. */
     public static Set<Fault> collectPoints(TraceNode root, Predicate<Fault> isInScope) {
+        return collectPoints(root, List.of(FaultKind.values()), isInScope);
+    }
+
+    /** Returns the points of {@code kinds} that {@code isInScope} accepts, in breadth-first order. */
+    public static Set<Fault> collectPoints(TraceNode root, Collection<FaultKind> kinds, Predicate<Fault> isInScope) {
         Set<Fault> points = new LinkedHashSet<>();
         Deque<Visit> queue = new ArrayDeque<>();
-        queue.add(new Visit(root, ""));
+        queue.add(new Visit(root, "", null));
         while (!queue.isEmpty()) {
             Visit visit = queue.remove();
             String pathPrefix = visit.pathPrefix();
+            String instance = visit.instance();
             if (visit.node().getKind() instanceof SpanKind.Rpc rpc) {
                 String path = pathPrefix + visit.node().getName();
-                points.add(new Fault(FaultKind.CRASH, rpc.instance()));
-                points.add(new Fault(FaultKind.DROP_REQUEST, path));
-                points.add(new Fault(FaultKind.DROP_RESPONSE, path));
+                for (FaultKind kind : kinds) {
+                    visitSubjects(kind, visit, rpc, path, subject -> points.add(new Fault(kind, subject)));
+                }
                 pathPrefix = path + "/";
+                instance = rpc.instance();
             }
             for (TraceNode child : visit.node().getChildren()) {
-                queue.add(new Visit(child, pathPrefix));
+                queue.add(new Visit(child, pathPrefix, instance));
+            }
+ }
+ points.removeIf(isInScope.negate());
+ return points;
+ }
+
+    private static void visitSubjects(FaultKind kind, Visit attempt, SpanKind.Rpc rpc, String path, Consumer<String> visitor) {
+        switch (kind) {
+            case CRASH -> visitor.accept(rpc.instance());
+            case DROP_REQUEST, DROP_RESPONSE -> visitor.accept(path);
+            case OUTAGE -> visitor.accept(SpanNames.getServiceName(rpc.instance()));
+            case PARTITION -> {
+                String caller = attempt.instance();
+                if (caller != null) {
+                    visitor.accept(getLink(caller, rpc.instance()));
+                }
+            }
+            case CRASH_DURING -> {
+                if (attempt.node().getChildren().stream().anyMatch(handler -> !isTombstone(handler))) {
+                    visitor.accept(path);
+                }
+            }
+            case CRASH_BEFORE -> {
+                for (TraceNode handler : attempt.node().getChildren()) {
+                    listSteps(handler).forEach(step -> visitor.accept(path + FaultKind.STEP_SEPARATOR + step.getName()));
+                }
             }
         }
-        points.removeIf(isInScope.negate());
-        return points;
+    }
+
+    /** Returns the subject of the partition that drops the requests between two instances. */
+    public static String getLink(String callerInstance, String calleeInstance) {
+        return SpanNames.getServiceName(callerInstance) + FaultKind.LINK_SEPARATOR + SpanNames.getServiceName(calleeInstance);
+    }
+
+    /** Returns the steps that {@code handler} started: its internal children, with each range replaced by its own. */
+    public static List<TraceNode> listSteps(TraceNode handler) {
+        List<TraceNode> steps = new ArrayList<>();
+        Deque<TraceNode> queue = new ArrayDeque<>(handler.getChildren());
+        while (!queue.isEmpty()) {
+            TraceNode node = queue.remove();
+            if (node.getKind() instanceof SpanKind.Internal) {
+                if (isStepRange(node.getName())) {
+                    queue.addAll(node.getChildren());
+                } else {
+                    steps.add(node);
+                }
+            }
+        }
+        return steps;
+    }
+
+    /** Returns whether an internal span with {@code name}, under a handler, only nests a range of its steps. */
+    public static boolean isStepRange(String name) {
+        return name.startsWith(STEP_RANGE_PREFIX);
+    }
+
+    /** Returns whether {@code node} stands for a span that was open when its instance died. */
+    public static boolean isTombstone(TraceNode node) {
+        return node.getResult().equals(Results.CRASHED);
     }
 }

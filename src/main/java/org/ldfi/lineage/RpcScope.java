@@ -38,7 +38,7 @@ final class RpcScope {
         for (int index = 0; index < faults.size(); index++) {
             String subject = faults.get(index).subject();
             if (subject.startsWith(rpcName, pathLength + 1)
-                    && (subject.length() == end || subject.charAt(end) == '/')) {
+                    && (subject.length() == end || subject.charAt(end) == '/' || subject.charAt(end) == FaultKind.STEP_SEPARATOR)) {
                 matches = matches.isEmpty() ? new ArrayList<>() : matches;
                 matches.add(faults.get(index));
             }
@@ -54,6 +54,21 @@ final class RpcScope {
             }
         }
         return false;
+    }
+
+    /** Returns whether the run requested a crash before the step {@code stepName} of this rpc's handler. */
+    boolean hasStepFault(String stepName) {
+        for (Fault fault : faults) {
+            if (fault.kind() == FaultKind.CRASH_BEFORE && fault.subject().substring(pathLength).equals(FaultKind.STEP_SEPARATOR + stepName)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the instance that sent this rpc, or an empty string for the client. */
+    String getCallerInstance() {
+        return parent == null ? "" : parent.instance;
     }
 
     /** Returns the instance that serves this rpc, or an empty string for the client. */

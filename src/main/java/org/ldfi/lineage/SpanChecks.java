@@ -15,18 +15,48 @@ import org.ldfi.model.SpanKind;
  * structured target, and a broken promise weakens the reasoning without failing the run.
  */
 final class SpanChecks {
+    static final String ABSENT_HANDLER = "no handler under a delivered request";
+    static final String UNEXPECTED_TOMBSTONE = "a crashed span that no fault explains";
+
     private final Experiment experiment;
+    /** If true, {@link CrashChecks} decides on tombstones and absent handlers. */
+    private final boolean hasMidRunCrash;
+
     private final boolean attributesTraced;
     private final Set<String> crashedInstances = new HashSet<>();
+    private final Set<String> downServices = new HashSet<>();
+    private final Set<String> partitionedLinks = new HashSet<>();
 
     SpanChecks(Experiment experiment, Evidence evidence) {
         this.experiment = experiment;
         this.attributesTraced = evidence.attributesTraced();
         for (Fault fault : experiment.faults().faults()) {
-            if (fault.kind() == FaultKind.CRASH) {
-                crashedInstances.add(fault.subject());
+            switch (fault.kind()) {
+                case CRASH -> crashedInstances.add(fault.subject());
+                case OUTAGE -> downServices.add(fault.subject());
+                case PARTITION -> partitionedLinks.add(fault.subject());
+                default -> {
+                    // The subject is a path, which RpcScope matches.
+                }
             }
         }
+        hasMidRunCrash = experiment.faults().hasMidRunCrash();
+    }
+
+    /** Returns whether the request reaches an instance that was up at the start of the run. */
+    boolean isDelivered(SpanNode node, SpanKind.Rpc rpc) {
+        return !isRequestDropped(node, rpc) && !isDownFromStart(rpc);
+    }
+
+    private boolean isRequestDropped(SpanNode node, SpanKind.Rpc rpc) {
+        return node.scope.hasFault(FaultKind.DROP_REQUEST)
+                || (!partitionedLinks.isEmpty() && !node.scope.getCallerInstance().isEmpty()
+                        && partitionedLinks.contains(InjectionPoints.getLink(node.scope.getCallerInstance(), rpc.instance())));
+    }
+
+    private boolean isDownFromStart(SpanKind.Rpc rpc) {
+        return crashedInstances.contains(rpc.instance())
+                || (!downServices.isEmpty() && downServices.contains(SpanNames.getServiceName(rpc.instance())));
     }
 
     /** Returns what is wrong with {@code node}, or null. The scope of an rpc span is its own. */
@@ -38,12 +68,18 @@ final class SpanChecks {
                     ? "fewer children than child_count"
                     : "more children than child_count";
         }
+        if (!hasMidRunCrash && InjectionPoints.isTombstone(node)) {
+            return UNEXPECTED_TOMBSTONE;
+        }
         SpanKind kind = node.span.kind();
         if (kind instanceof SpanKind.Internal) {
             return null;
         }
         if (kind instanceof SpanKind.Rpc rpc) {
             return findRpcProblem(node, rpc);
+        }
+        if (kind instanceof SpanKind.Race race) {
+            return findRaceProblem(node, race);
         }
         if (kind instanceof SpanKind.Deadline) {
             return childCount == 1 ? null : "a deadline span without exactly one child";
@@ -61,14 +97,14 @@ final class SpanChecks {
 
     private @Nullable String findRpcProblem(SpanNode node, SpanKind.Rpc rpc) {
         String result = node.getResult();
-        boolean isRequestDropped = node.scope.hasFault(FaultKind.DROP_REQUEST);
-        boolean isCrashed = crashedInstances.contains(rpc.instance());
-        if ((isRequestDropped || node.scope.hasFault(FaultKind.DROP_RESPONSE)) && !result.equals(Results.TIMEOUT)) {
+        boolean isRequestDropped = isRequestDropped(node, rpc);
+        boolean isCrashed = isDownFromStart(rpc);
+        if ((isRequestDropped || node.scope.hasFault(FaultKind.DROP_RESPONSE)) && !result.equals(Results.TIMEOUT) && !InjectionPoints.isTombstone(node)) {
             return "a dropped message with a result other than timeout";
         }
         if (node.children.isEmpty()) {
-            if (!isRequestDropped && !isCrashed) {
-                return "no handler under a delivered request";
+            if (!isRequestDropped && !isCrashed && !hasMidRunCrash) {
+ return ABSENT_HANDLER;
             }
             return isNetworkResult(result) ? null : "a response from a crashed instance";
         }
@@ -84,7 +120,25 @@ final class SpanChecks {
                 : "an rpc result that differs from its handler's";
     }
 
+    private static @Nullable String findRaceProblem(SpanNode node, SpanKind.Race race) {
+        if (race.minSuccess() < 1 || race.minSuccess() > race.branches().size()) {
+            return "a race whose min_success is not from 1 to its branch count";
+        }
+        Set<String> unstartedNames = new HashSet<>();
+        for (SpanKind.Race.Branch branch : race.branches()) {
+            if (branch.offsetMs() < 0 || !unstartedNames.add(branch.name())) {
+                return "a race with a negative offset or a repeated branch name";
+            }
+        }
+        for (SpanNode child : node.children) {
+            if (!unstartedNames.remove(child.getName())) {
+                return "a child that its race does not declare";
+            }
+        }
+        return null;
+    }
+
     private static boolean isNetworkResult(String result) {
-        return result.equals(Results.TIMEOUT) || result.equals(Results.UNAVAILABLE);
+        return result.equals(Results.TIMEOUT) || result.equals(Results.UNAVAILABLE) || result.equals(Results.CRASHED);
     }
 }

@@ -1,5 +1,6 @@
 package org.ldfi.lineage;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ final class SpanTree {
 
     private final SpanNode[] nodes;
     private final SpanChecks checks;
+    private final @Nullable CrashChecks crashChecks;
     private @Nullable SpanNode root;
     private @Nullable Problem problem;
     private long digest;
@@ -24,6 +26,7 @@ final class SpanTree {
         List<Span> spans = evidence.spans();
         RpcScope clientScope = RpcScope.createClientScope(experiment.faults().faults());
         checks = new SpanChecks(experiment, evidence);
+ crashChecks = experiment.faults().hasMidRunCrash() ? new CrashChecks(checks, evidence.structured()) : null;
         nodes = new SpanNode[spans.size()];
         for (int index = 0; index < nodes.length; index++) {
             nodes[index] = new SpanNode(spans.get(index), clientScope);
@@ -134,6 +137,9 @@ final class SpanTree {
         }
         if (queueSize < nodes.length) {
             recordProblem("a span whose parent is absent or is its descendant", null);
+        }
+        if (problem == null && crashChecks != null) {
+            problem = crashChecks.findProblem(Arrays.asList(queue));
         }
     }
 

@@ -11,6 +11,7 @@ public sealed interface Action {
      *
      * @param attempts the total number of attempts, not the number of retries
      * @param replica the first attempt's replica index, or null to hash the seed and the call path
+     * @param hedgeDelayMs the interval between overlapping attempts, or null if each retry follows a failure
      */
     record Call(
             String service,
@@ -22,7 +23,7 @@ public sealed interface Action {
             boolean failover,
             @Nullable Integer replica,
             @Nullable CounterLimit retryBudget,
-            @Nullable CounterLimit circuitBreaker)
+            @Nullable CounterLimit circuitBreaker, @Nullable Integer hedgeDelayMs)
             implements Action {
         public static final int DEFAULT_TIMEOUT_MS = 1000;
 
@@ -36,8 +37,8 @@ public sealed interface Action {
         }
     }
 
-    /** Starts all branches at once and waits for all. */
-    record Parallel(List<Step> branches, int minSuccess, List<Rule> rules) implements Action {
+    /** Starts all branches at once and waits for all or, if {@code isRace}, for {@code minSuccess} successes. */
+    record Parallel(List<Step> branches, int minSuccess, List<Rule> rules, boolean isRace) implements Action {
         public Parallel {
             branches = List.copyOf(branches);
             rules = List.copyOf(rules);

@@ -39,6 +39,10 @@ public record FaultSet(List<Fault> faults) implements Comparable<FaultSet> {
         return Collections.binarySearch(faults, fault) >= 0;
     }
 
+    public boolean hasMidRunCrash() {
+        return faults.stream().anyMatch(fault -> fault.kind().isMidRunCrash());
+    }
+
     public int countCrashes() {
         return (int) faults.stream().filter(fault -> fault.kind().isCrash()).count();
     }

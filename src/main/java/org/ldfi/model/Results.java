@@ -8,6 +8,8 @@ public final class Results {
     public static final String UNAVAILABLE = "unavailable";
     public static final String TRUE = "true";
     public static final String FALSE = "false";
+    /** The result of a tombstone: a span that was open when its instance died. */
+    public static final String CRASHED = "(crashed)";
 
     private Results() {}
 }

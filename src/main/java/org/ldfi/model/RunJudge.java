@@ -1,5 +1,7 @@
 package org.ldfi.model;
 
+import java.util.function.Function;
+import java.util.List;
 import java.util.Collection;
 import java.util.function.Supplier;
 
@@ -8,9 +10,9 @@ public interface RunJudge {
     /**
      * A checked run.
      *
-     * @param reachedPoints computes, for a passing run, the faults outside of which none can change the run
+     * @param reachedPoints computes, for a passing run, the faults of the given kinds outside of which none can change the run
      */
-    record JudgedRun(boolean passed, Supplier<Collection<Fault>> reachedPoints) {}
+    record JudgedRun(boolean passed, Function<List<FaultKind>, Collection<Fault>> reachedPoints) {}
 
     JudgedRun judgeRun(Experiment experiment, Evidence evidence);
 }

@@ -20,6 +20,18 @@ public sealed interface SpanKind {
     /** Ends with its only child, or with {@code timeout} after {@code timeoutMs}. */
     record Deadline(long timeoutMs) implements SpanKind {}
 
+    /**
+     * Starts each branch at its offset, and ends when {@code minSuccess} of them have ended with a result in {@code
+     * successes}. docs/fault-kinds.md defines the result and the ties.
+     *
+     * @param successes from best to worst
+     * @param failureResult the result with too few successes, or null for that of the last branch
+     */
+    record Race(List<Branch> branches, List<String> successes, int minSuccess, @Nullable String failureResult) implements SpanKind {
+        /** A child that the race may start. */
+        public record Branch(String name, long offsetMs) {}
+    }
+
     /** Adds 1 to a shared counter. */
     record CounterAdd(String key) implements SpanKind {}
 

@@ -45,7 +45,7 @@ final class RetryingRunner implements AutoCloseable {
                 }
             }
         }
-        return new JudgedRun(false, List::of);
+        return new JudgedRun(false, kinds -> List.of());
     }
 
     @Override

@@ -132,7 +132,7 @@ final class Traversal {
         if (!run.passed()) {
             failingSets.add(set);
         } else if (set.size() < search.maxFaults()) {
-            passingSets.put(set, internPoints(run.reachedPoints().get()));
+            passingSets.put(set, internPoints(run.reachedPoints().apply(search.filter().kinds())));
         }
     }
 

@@ -45,10 +45,13 @@ final class GenerateCommand extends Subcommand {
             description = "Print instead the small mesh that the differential tests use for --seed.")
     private boolean isHostile;
 
+    @Option(names = "--races", description = "With --hostile: add hedged calls and quorums.")
+    private boolean hasRaces;
+
     @Override
     public Integer call() {
         Mesh mesh = isHostile
-                ? HostileMeshGenerator.generate(seed)
+                ? HostileMeshGenerator.generate(seed, hasRaces)
                 : RealisticMeshGenerator.generate(
                         seed, shape.createOptions(serviceCount, pointCount, requestCount, defectCount));
         getOut().print(MeshFile.formatYaml(mesh));

@@ -3,9 +3,10 @@ package org.ldfi.mesh.emulator;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.mesh.service.Clock;
 
-/** A virtual clock and its pending events. Events with equal times run in reverse order of scheduling. */
-public final class EventQueue {
+/** A virtual clock and its pending events. The events of one time form a stack, sorted by decreasing order. */
+public final class EventQueue implements Clock {
     /** The next time of an empty queue. */
     public static final long NEVER = Long.MAX_VALUE;
 
@@ -13,24 +14,33 @@ public final class EventQueue {
     private final LongHeapPriorityQueue futureTimes = new LongHeapPriorityQueue();
     private @Nullable Event currentEvents;
     private long timeMs;
+    private long nextOrder;
 
-    private static final class Event {
-        final Runnable action;
+    private static final class Event implements Timer {
+        private final long order;
+        private final Runnable action;
+        private @Nullable Event next;
+        private boolean isCancelled;
 
-        @Nullable
-        Event next;
-
-        Event(Runnable action) {
+        Event(long order, Runnable action) {
+            this.order = order;
             this.action = action;
+        }
+
+        @Override
+        public void cancel() {
+            isCancelled = true;
         }
     }
 
+    @Override
     public long getTimeMs() {
         return timeMs;
     }
 
-    public void schedule(long delayMs, Runnable action) {
-        Event event = new Event(action);
+    @Override
+    public Timer schedule(long delayMs, Runnable action) {
+        Event event = new Event(reserveTimerOrder(), action);
         if (delayMs == 0) {
             event.next = currentEvents;
             currentEvents = event;
@@ -40,17 +50,47 @@ public final class EventQueue {
                 futureTimes.enqueue(timeMs + delayMs);
             }
         }
+        return event;
     }
 
-    /** Returns the time of the earliest event after the current time, or {@link #NEVER}. */
-    public long getNextTimeMs() {
-        return futureTimes.isEmpty() ? NEVER : futureTimes.firstLong();
+    @Override
+    public long reserveTimerOrder() {
+        return nextOrder++;
     }
 
-    /** Sets the clock, after {@link #runCurrentEvents}, to a time that does not exceed {@link #getNextTimeMs}. */
+    @Override
+    public void scheduleInOrder(long timerOrder, Runnable action) {
+        Event event = new Event(timerOrder, action);
+        Event previous = null;
+        event.next = currentEvents;
+        while (event.next != null && event.next.order > timerOrder) {
+            previous = event.next;
+            event.next = previous.next;
+        }
+        if (previous == null) {
+            currentEvents = event;
+        } else {
+            previous.next = event;
+        }
+    }
+
+    /** Returns the time of the earliest future event that is not cancelled, or {@link #NEVER}. */
+    public long findNextTimeMs() {
+        while (!futureTimes.isEmpty()) {
+            for (Event event = futureEvents.get(futureTimes.firstLong()); event != null; event = event.next) {
+                if (!event.isCancelled) {
+                    return futureTimes.firstLong();
+                }
+            }
+            futureEvents.remove(futureTimes.dequeueLong());
+        }
+        return NEVER;
+    }
+
+    /** Sets the clock, after {@link #runCurrentEvents}, to a time that does not exceed {@link #findNextTimeMs}. */
     public void advanceTo(long newTimeMs) {
         timeMs = newTimeMs;
-        if (getNextTimeMs() == newTimeMs) {
+        if (findNextTimeMs() == newTimeMs) {
             currentEvents = futureEvents.remove(futureTimes.dequeueLong());
         }
     }
@@ -59,7 +99,9 @@ public final class EventQueue {
     public void runCurrentEvents() {
         for (Event event = currentEvents; event != null; event = currentEvents) {
             currentEvents = event.next;
-            event.action.run();
+            if (!event.isCancelled) {
+                event.action.run();
+            }
         }
     }
 }

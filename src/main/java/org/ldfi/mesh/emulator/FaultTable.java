@@ -6,29 +6,47 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.ldfi.mesh.service.CrashPoints;
 import org.ldfi.mesh.service.RequestMessage;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 
 /** The faults of one run. Attempt paths are matched in a trie, segment by segment, so no path is ever built. */
 final class FaultTable {
-    private final Set<String> crashedInstances = new HashSet<>();
+    private static final long BEFORE_RUN_MS = -1;
+
+    private final Map<String, Long> deathTimesMs = new HashMap<>();
+    private final Set<String> downServices = new HashSet<>();
+    private final Set<String> partitionedLinks = new HashSet<>();
     private final Int2ObjectMap<PathNode> nodesByAttemptId = new Int2ObjectOpenHashMap<>();
 
     private static final class PathNode {
-        final Map<String, PathNode> children = new HashMap<>();
-        boolean dropsRequest;
-        boolean dropsResponse;
+        private final Map<String, PathNode> children = new HashMap<>();
+        private final Set<String> crashStepNames = new HashSet<>();
+        private boolean dropsRequest;
+        private boolean dropsResponse;
+        private boolean crashesAtEnd;
     }
 
     FaultTable(FaultSet faults) {
         PathNode root = new PathNode();
         nodesByAttemptId.put(RequestMessage.NO_ATTEMPT, root);
         for (Fault fault : faults.faults()) {
+            String subject = fault.subject();
             switch (fault.kind()) {
-                case CRASH -> crashedInstances.add(fault.subject());
-                case DROP_REQUEST -> insertPath(root, fault.subject()).dropsRequest = true;
-                case DROP_RESPONSE -> insertPath(root, fault.subject()).dropsResponse = true;
+                case CRASH -> deathTimesMs.put(subject, BEFORE_RUN_MS);
+                case DROP_REQUEST -> insertPath(root, subject).dropsRequest = true;
+                case DROP_RESPONSE -> insertPath(root, subject).dropsResponse = true;
+                case OUTAGE -> downServices.add(subject);
+                case PARTITION -> partitionedLinks.add(subject);
+                case CRASH_DURING -> insertPath(root, subject).crashesAtEnd = true;
+                case CRASH_BEFORE -> {
+                    int separator = subject.indexOf(FaultKind.STEP_SEPARATOR);
+                    if (separator >= 0) {
+                        insertPath(root, subject.substring(0, separator)).crashStepNames.add(subject.substring(separator + 1));
+                    }
+                }
             }
         }
     }
@@ -50,9 +68,9 @@ final class FaultTable {
         }
     }
 
-    boolean isRequestDropped(int attemptId) {
-        PathNode node = nodesByAttemptId.get(attemptId);
-        return node != null && node.dropsRequest;
+    boolean isRequestDropped(RequestMessage request) {
+        PathNode node = nodesByAttemptId.get(request.attemptId());
+        return (node != null && node.dropsRequest) || partitionedLinks.contains(request.site().getLink());
     }
 
     boolean isResponseDropped(int attemptId) {
@@ -60,7 +78,18 @@ final class FaultTable {
         return node != null && node.dropsResponse;
     }
 
-    boolean isCrashed(String instanceName) {
-        return crashedInstances.contains(instanceName);
+    CrashPoints getCrashPoints(int attemptId) {
+        PathNode node = nodesByAttemptId.get(attemptId);
+        return node == null ? CrashPoints.NONE : new CrashPoints(node.crashesAtEnd, node.crashStepNames);
+    }
+
+    void recordDeath(String instanceName, long timeMs) {
+        deathTimesMs.putIfAbsent(instanceName, timeMs);
+    }
+
+    /** Returns whether the instance is down when {@code request} arrives at {@code timeMs}. */
+    boolean isRefused(RequestMessage request, long timeMs) {
+        Long deathTimeMs = deathTimesMs.get(request.getInstanceName());
+        return (deathTimeMs != null && deathTimeMs < timeMs) || downServices.contains(request.site().getService().name());
     }
 }

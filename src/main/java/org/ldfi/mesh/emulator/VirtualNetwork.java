@@ -27,21 +27,22 @@ final class VirtualNetwork implements Network {
         latencyMs = mesh.getNetworkLatencyMs();
         counters = new Counters(mesh.getCounterCount());
         faults = new FaultTable(experiment.faults());
-        host = new ServiceHost(mesh, experiment.seed(), experiment.request(), this);
+        host = new ServiceHost(mesh, experiment.seed(), experiment.request(), experiment.faults().hasMidRunCrash(), this);
     }
 
     Evidence runToCompletion() throws TargetException {
         Client client = Client.start(host);
         events.runCurrentEvents();
-        while (events.getNextTimeMs() != EventQueue.NEVER) {
+        while (events.findNextTimeMs() != EventQueue.NEVER) {
             if (nextSpanId > MeshLimits.MAX_SPANS_PER_RUN) {
                 throw new TargetException("the run exceeded the limit of " + MeshLimits.MAX_SPANS_PER_RUN
                         + " spans, because nested retries multiply the number of attempts");
             }
-            events.advanceTo(events.getNextTimeMs());
+            events.advanceTo(events.findNextTimeMs());
             events.runCurrentEvents();
         }
-        Client.Report report = client.finishRun(counters::getTotal);
+        host.recordTombstones();
+ Client.Report report = client.finishRun(counters::getTotal);
         return new Evidence(
                 report.isOutcomeLost() ? null : report.failureReason() == null,
                 report.isOutcomeLost() ? null : report.failureReason(),
@@ -57,14 +58,29 @@ final class VirtualNetwork implements Network {
     }
 
     @Override
-    public void schedule(long delayMs, Runnable action) {
-        events.schedule(delayMs, action);
+    public Timer schedule(long delayMs, Runnable action) {
+        return events.schedule(delayMs, action);
+    }
+
+    @Override
+    public long reserveTimerOrder() {
+        return events.reserveTimerOrder();
+    }
+
+    @Override
+    public void scheduleInOrder(long timerOrder, Runnable action) {
+        events.scheduleInOrder(timerOrder, action);
+    }
+
+    @Override
+    public void reportCrash(String instanceName) {
+        faults.recordDeath(instanceName, getTimeMs());
     }
 
     @Override
     public void sendRequest(RequestMessage request) {
         faults.registerAttempt(request);
-        if (faults.isRequestDropped(request.attemptId())) {
+        if (faults.isRequestDropped(request)) {
             spans.markUnhandled(request.attemptId());
         } else {
             events.schedule(latencyMs, () -> deliverRequest(request));
@@ -72,11 +88,11 @@ final class VirtualNetwork implements Network {
     }
 
     private void deliverRequest(RequestMessage request) {
-        if (faults.isCrashed(request.getInstanceName())) {
+        if (faults.isRefused(request, getTimeMs())) {
             spans.markUnhandled(request.attemptId());
             sendResponse(new ResponseMessage(request.attemptId(), Result.UNAVAILABLE));
         } else {
-            host.receiveRequest(request);
+            host.receiveRequest(request, faults.getCrashPoints(request.attemptId()));
         }
     }
 

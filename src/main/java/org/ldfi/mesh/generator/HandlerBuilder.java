@@ -98,7 +98,7 @@ final class HandlerBuilder {
 
     void addParallel(List<BoundedStep> branches, List<Rule> rules) {
         Action action =
-                new Action.Parallel(branches.stream().map(BoundedStep::step).toList(), branches.size(), rules);
+                new Action.Parallel(branches.stream().map(BoundedStep::step).toList(), branches.size(), rules, false);
         int durationMs =
                 branches.stream().mapToInt(BoundedStep::maxDurationMs).max().orElse(0);
         addStep(new BoundedStep(Step.of("stage-" + steps.size(), action), durationMs));

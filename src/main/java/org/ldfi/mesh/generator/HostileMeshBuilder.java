@@ -29,7 +29,8 @@ final class HostileMeshBuilder {
     private static final int WIDE_COUNT = 5;
 
     private final RandomSource random;
-    private final int latencyMs;
+    private final boolean hasRaces;
+ private final int latencyMs;
     private final int[] replicas;
     private final List<String> counters;
     private final int counterPercent;
@@ -49,8 +50,9 @@ final class HostileMeshBuilder {
 
     private record Timed<T>(T value, Timing timing) {}
 
-    HostileMeshBuilder(RandomSource random) {
-        this.random = random;
+    HostileMeshBuilder(RandomSource random, boolean hasRaces) {
+ this.random = random;
+ this.hasRaces = hasRaces;
         latencyMs = random.choose(1, 1, 1, 2);
         replicas = IntStream.range(0, random.drawInteger(2, 5))
                 .map(index -> random.choose(1, 2, 2, 3))
@@ -200,8 +202,14 @@ final class HostileMeshBuilder {
                 .mapToInt(step -> step.timing().durationMs())
                 .max()
                 .orElse(0);
-        return new Timed<>(
-                new Action.Parallel(getValues(branches), minSuccess, drawRules(branches)),
+        if (hasRaces && random.drawChance(65)) {
+            minSuccess = random.drawInteger(1, Math.max(1, branches.size() - 1));
+            int quorumMs = branches.stream().map(step -> step.timing().durationMs()).sorted().toList().get(minSuccess - 1);
+            return new Timed<>(
+                    new Action.Parallel(getValues(branches), minSuccess, List.of(), true),
+                    new Timing(quorumMs, random.choose(durationMs - quorumMs, chooseDelay(branches))));
+        }
+        return new Timed<>( new Action.Parallel(getValues(branches), minSuccess, drawRules(branches), false),
                 new Timing(durationMs, chooseDelay(branches)));
     }
 
@@ -224,8 +232,14 @@ final class HostileMeshBuilder {
         if (random.drawChance(15)) {
             step.replica = random.drawInteger(0, replicas[callee.serviceIndex()] - 1);
         }
+        if (hasRaces && attempts > 1 && random.drawChance(45)) {
+            step.hedgeDelayMs = random.drawChance(30) ? random.choose(0, 1, 2) : drawTimeLimit(roundTrip);
+            step.backoffMs = 0;
+            step.retryBudget = null;
+            step.circuitBreaker = null;
+        }
         int retryMs = attempts > 1 ? step.backoffMs : -roundTrip.durationMs();
-        int delayMs = random.choose(step.timeoutMs + retryMs, 2 * latencyMs + retryMs, roundTrip.delayMs());
+        int delayMs = step.hedgeDelayMs != null ? step.hedgeDelayMs : random.choose(step.timeoutMs + retryMs, 2 * latencyMs + retryMs, roundTrip.delayMs());
         return new Timed<>(
                 step.createCall(getServiceName(callee.serviceIndex()), callee.endpoint()),
                 new Timing(Math.min(step.timeoutMs, roundTrip.durationMs()), Math.max(0, delayMs)));

@@ -31,12 +31,17 @@ public final class HostileMeshGenerator {
 
     /** Returns the same mesh for the same {@code seed}. */
     public static Mesh generate(long seed) {
+        return generate(seed, false);
+    }
+
+    /** Returns a mesh in which, with {@code hasRaces}, many calls are hedged and many joins are races. */
+    public static Mesh generate(long seed, boolean hasRaces) {
         RandomSource random = new RandomSource(seed);
         boolean isFiltered = !random.drawChance(UNFILTERED_PERCENT);
         int maxFailingPercent = random.choose(0, 0, 15, 40);
         int minAttemptCount = random.choose(2, 3, 4, 5);
         while (true) {
-            Mesh draft = new HostileMeshBuilder(random).build();
+            Mesh draft = new HostileMeshBuilder(random, hasRaces).build();
             List<Span> spans =
                     runFirstRequest(new Emulator(draft), draft, FaultSet.EMPTY).spans();
             long attemptCount = spans.stream()

@@ -38,6 +38,8 @@ final class StepBuilder {
     Action.@Nullable CounterLimit retryBudget;
     Action.@Nullable CounterLimit circuitBreaker;
 
+    @Nullable Integer hedgeDelayMs;
+
     StepBuilder(@Nullable String name) {
         this.name = name;
     }
@@ -57,7 +59,7 @@ final class StepBuilder {
                 failover,
                 replica,
                 retryBudget,
-                circuitBreaker);
+                circuitBreaker, hedgeDelayMs);
     }
 
     Step build(Action action) {

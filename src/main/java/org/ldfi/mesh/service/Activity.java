@@ -29,6 +29,26 @@ abstract class Activity implements Parent {
         spanId = network.allocateSpanId();
         parentSpanId = parent.registerChild();
         startMs = network.getTimeMs();
+        Instance instance = scope.instance();
+        if (instance != null) {
+            instance.registerActivity(this);
+        }
+    }
+
+    final boolean isFinished() {
+        return isFinished;
+    }
+
+    /** Runs {@code action} after {@code delayMs}, unless the instance has died by then. */
+    final Clock.Timer schedule(long delayMs, Runnable action) {
+        if (scope.instance() == null) {
+            return network.schedule(delayMs, action);
+        }
+        return network.schedule(delayMs, () -> {
+            if (scope.isAlive()) {
+                action.run();
+            }
+        });
     }
 
     SpanKind getKind() {

@@ -1,5 +1,7 @@
 package org.ldfi.mesh.service;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import org.ldfi.mesh.Result;
 import org.ldfi.model.SpanKind;
 
@@ -7,6 +9,7 @@ import org.ldfi.model.SpanKind;
 final class Attempt extends Activity {
     private final RequestMessage request;
     private final SpanKind.Rpc kind;
+    private Clock.@Nullable Timer timeout;
 
     Attempt(Plan.Header header, Parent parent, int stage, int attemptIndex, CallSite site, int replica) {
         super(header, parent, stage, attemptIndex);
@@ -21,7 +24,7 @@ final class Attempt extends Activity {
     void sendRequest() {
         registerChild();
         scope.host().registerAttempt(this);
-        network.schedule(kind.timeoutMs(), () -> finish(Result.TIMEOUT));
+        timeout = schedule(kind.timeoutMs(), () -> finish(Result.TIMEOUT));
         network.sendRequest(request);
     }
 
@@ -32,6 +35,9 @@ final class Attempt extends Activity {
 
     @Override
     public void acceptChildResult(int childIndex, Result result) {
-        finish(result);
+ if (scope.isAlive()) {
+ Objects.requireNonNull(timeout).cancel();
+ finish(result);
+ }
     }
 }

@@ -1,5 +1,6 @@
 package org.ldfi.mesh.service;
 
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +11,11 @@ import org.ldfi.mesh.Result;
 final class CallPlan extends Plan {
     private final String stepName;
     private final Action.Call action;
-    private final int callIndex;
+    
     private final int retryMask;
     private final Counter.@Nullable Test budget;
     private final Counter.@Nullable Test breaker;
-    private final Header[] attemptHeaders;
+    private final List<AttemptPlan> attempts;
     private final String[] budgetTestNames;
     private final String[] budgetAddNames;
     private final String[] breakerAddNames;
@@ -24,13 +25,12 @@ final class CallPlan extends Plan {
         super(header);
         this.stepName = stepName;
         this.action = action;
-        this.callIndex = callIndex;
+        
         retryMask = toMask(action.retryOn());
         budget = createTest(action.retryBudget(), counters);
         breaker = createTest(action.circuitBreaker(), counters);
-        attemptHeaders = IntStream.rangeClosed(1, action.attempts())
-                .mapToObj(number -> Header.of(stepName + "@" + number))
-                .toArray(Header[]::new);
+        attempts = IntStream.rangeClosed(1, action.attempts())
+                .mapToObj(number -> new AttemptPlan(stepName + "@" + number, callIndex)).toList();
         budgetTestNames = createNames("budget", budget);
         budgetAddNames = createNames("budget-add", budget);
         breakerAddNames = createNames("breaker-add", breaker);
@@ -56,8 +56,12 @@ final class CallPlan extends Plan {
     }
 
     String getAttemptName(int attemptNumber) {
-        return attemptHeaders[attemptNumber - 1].name();
-    }
+        return attempts.get(attemptNumber - 1).header.name();
+ }
+
+ List<AttemptPlan> getAttempts() {
+ return attempts;
+ }
 
     @Override
     void start(Parent parent, int stage, int childIndex) {
@@ -75,13 +79,7 @@ final class CallPlan extends Plan {
         }
 
         void startAttempt(int attemptIndex) {
-            CallSite site = scope.callSites().get(callIndex);
-            int replica = scope.host().getFirstReplica(site);
-            if (action.failover()) {
-                replica = (replica + attemptIndex)
-                        % site.getService().instanceNames().size();
-            }
-            new Attempt(attemptHeaders[attemptIndex], this, getNextStage(), attemptIndex, site, replica).sendRequest();
+            startChild(attempts.get(attemptIndex), attemptIndex);
         }
 
         @Override
@@ -90,7 +88,7 @@ final class CallPlan extends Plan {
                 incrementCounter(breakerAddNames[attemptIndex], breaker.counter());
             }
             if (attemptIndex + 1 < action.attempts() && contains(retryMask, result)) {
-                network.schedule(action.backoffMs(), () -> startRetry(attemptIndex + 1, result));
+                schedule(action.backoffMs(), () -> startRetry(attemptIndex + 1, result));
             } else {
                 finish(result);
             }

@@ -1,5 +1,6 @@
 package org.ldfi.mesh.service;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -8,13 +9,15 @@ import java.util.zip.CRC32;
 public final class CallSite {
     private final int index;
     private final String callPath;
-    private final CallPlan call;
+    private final @Nullable String link;
+ private final CallPlan call;
     private final CompiledEndpoint endpoint;
     private final List<CallSite> children;
 
-    CallSite(int index, String callPath, CallPlan call, CompiledEndpoint endpoint, List<CallSite> children) {
+    CallSite(int index, String callPath, @Nullable String link, CallPlan call, CompiledEndpoint endpoint, List<CallSite> children) {
         this.index = index;
         this.callPath = callPath;
+ this.link = link;
         this.call = call;
         this.endpoint = endpoint;
         this.children = children;
@@ -30,7 +33,12 @@ public final class CallSite {
         return endpoint.service();
     }
 
-    String getCallPath() {
+    /** Returns {@code CALLER>CALLEE}, or null for a call of the client. */
+ public @Nullable String getLink() {
+ return link;
+ }
+
+ String getCallPath() {
         return callPath;
     }
 

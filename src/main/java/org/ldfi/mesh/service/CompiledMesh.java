@@ -1,5 +1,7 @@
 package org.ldfi.mesh.service;
 
+import org.ldfi.model.FaultKind;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,21 +49,22 @@ public final class CompiledMesh {
             }
         }
         clientPlan = ClientPlan.compile(mesh, this::internCounter);
-        clientCallSites = expandCalls("", clientPlan.calls(), endpoints);
+        clientCallSites = expandCalls("", null, clientPlan.calls(), endpoints);
     }
 
     private Counter internCounter(String name) {
         return counters.computeIfAbsent(name, key -> new Counter(counters.size(), new SpanKind.CounterAdd(key)));
     }
 
-    private List<CallSite> expandCalls(String prefix, List<CallPlan> calls, Map<String, CompiledEndpoint> endpoints) {
+    private List<CallSite> expandCalls(String prefix, @Nullable CompiledService caller, List<CallPlan> calls, Map<String, CompiledEndpoint> endpoints) {
         List<CallSite> sites = new ArrayList<>(calls.size());
         for (CallPlan call : calls) {
             String callPath = prefix + call.getStepName();
             CompiledEndpoint endpoint =
                     Objects.requireNonNull(endpoints.get(call.getAction().getTarget()));
-            List<CallSite> children = expandCalls(callPath + "/", endpoint.calls(), endpoints);
-            CallSite site = new CallSite(callSites.size(), callPath, call, endpoint, children);
+            List<CallSite> children = expandCalls(callPath + "/", endpoint.service(), endpoint.calls(), endpoints);
+            String link = caller == null ? null : caller.name() + FaultKind.LINK_SEPARATOR + endpoint.service().name();
+ CallSite site = new CallSite(callSites.size(), callPath, link, call, endpoint, children);
             callSites.add(site);
             sites.add(site);
         }
@@ -85,43 +88,12 @@ public final class CompiledMesh {
     }
 
     /**
-     * Checks that the mesh has the instance or the attempt path that {@code fault} names.
+     * Checks that the mesh has the subject of {@code fault}.
      *
-     * @throws InputException if it does not
+     * @throws org.ldfi.model.InputException if it does not
      */
     public void checkFault(Fault fault) {
-        switch (fault.kind()) {
-            case CRASH -> findNamed(fault, "instance", fault.subject(), listInstances());
-            case DROP_REQUEST, DROP_RESPONSE -> findCallSite(fault, fault.subject());
-        }
-    }
-
-    private Map<String, CompiledService> listInstances() {
-        Map<String, CompiledService> instances = new TreeMap<>();
-        services.values().forEach(service -> service.instanceNames().forEach(name -> instances.put(name, service)));
-        return instances;
-    }
-
-    private void findCallSite(Fault fault, String attemptPath) {
-        List<CallSite> sites = clientCallSites;
-        for (String segment : attemptPath.split("/", -1)) {
-            Map<String, CallSite> sitesByAttemptName = new TreeMap<>();
-            for (CallSite site : sites) {
-                for (int number = 1; number <= site.getCall().getAction().attempts(); number++) {
-                    sitesByAttemptName.put(site.getCall().getAttemptName(number), site);
-                }
-            }
-            sites = findNamed(fault, "attempt", segment, sitesByAttemptName).getChildren();
-        }
-    }
-
-    private static <T> T findNamed(Fault fault, String category, String name, Map<String, T> values) {
-        T value = values.get(name);
-        if (value == null) {
-            throw new InputException("unknown fault id '" + fault + "': the mesh has no " + category + " '" + name + "'"
-                    + NearestName.formatHint(name, values.keySet()));
-        }
-        return value;
+        new FaultValidator(fault).checkSubject(services.values(), callSites, clientCallSites);
     }
 
     int getServiceIndex(String name) {

@@ -27,7 +27,7 @@ final class DeadlinePlan extends Plan {
                 finish(result);
             }
         };
-        activity.network.schedule(kind.timeoutMs(), () -> activity.finish(Result.TIMEOUT));
+        activity.schedule(kind.timeoutMs(), () -> activity.finish(Result.TIMEOUT));
         activity.startChild(body, 0);
     }
 }

@@ -15,13 +15,8 @@ final class IncrementPlan extends Plan {
 
     @Override
     void start(Parent parent, int stage, int childIndex) {
-        Activity activity = new Activity(header, parent, stage, childIndex) {
-            @Override
-            public void acceptChildResult(int index, Result result) {
-                throw new IllegalStateException("an increment starts no activity");
-            }
-        };
+        Activity activity = new LeafActivity(header, parent, stage, childIndex);
         activity.incrementCounter("(add)", counter);
-        activity.network.schedule(DURATION_MS, () -> activity.finish(Result.OK));
+        activity.schedule(DURATION_MS, () -> activity.finish(Result.OK));
     }
 }

@@ -3,19 +3,13 @@ package org.ldfi.mesh.service;
 import org.ldfi.model.Span;
 
 /** All that service logic may do in one run. The implementation owns time, message delivery, faults and counters. */
-public interface Network {
-    long getTimeMs();
-
-    /**
-     * Runs {@code action} after {@code delayMs}. Timers that expire at the same time run in reverse order of
-     * scheduling, and after any response to a request that was sent later than they were scheduled. A timeout or
-     * deadline is scheduled before the work that it guards, so that work wins every tie.
-     */
-    void schedule(long delayMs, Runnable action);
-
+public interface Network extends Clock {
     void sendRequest(RequestMessage request);
 
     void sendResponse(ResponseMessage response);
+
+    /** Makes the instance refuse every request that arrives after the current time. */
+    void reportCrash(String instanceName);
 
     void incrementCounter(int counterIndex);
 

@@ -1,5 +1,6 @@
 package org.ldfi.mesh.service;
 
+import org.ldfi.mesh.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -80,7 +81,7 @@ final class PlanCompiler {
         Condition when = step.when();
         Integer deadlineMs = step.deadlineMs();
         Step fallback = step.fallback();
-        if (when == null && deadlineMs == null && fallback == null && !(step.action() instanceof Action.Parallel)) {
+        if (when == null && deadlineMs == null && fallback == null && isInlined(step.action())) {
             return compileBody(header, name, step.action());
         }
         Plan body = compileBody(Plan.Header.of("(body)"), name, step.action());
@@ -92,19 +93,25 @@ final class PlanCompiler {
                 step.fallbackOn());
     }
 
+    /** Returns whether a step that has only a body and a result map is one span. */
+    private static boolean isInlined(Action action) {
+        return action instanceof Action.Call call ? call.hedgeDelayMs() == null : action instanceof Action.Increment;
+    }
+
     private Plan compileBody(Plan.Header header, String stepName, Action action) {
         if (action instanceof Action.Call call) {
             CallPlan plan = new CallPlan(header, stepName, call, calls.size(), counters);
             calls.add(plan);
-            return plan;
+ Integer hedgeDelayMs = call.hedgeDelayMs();
+ return hedgeDelayMs == null ? plan : new RacePlan(header, plan.getAttempts(), hedgeDelayMs, call.retryOn(), 1, null);
         }
         if (action instanceof Action.Parallel parallel) {
             List<Plan> branches = new ArrayList<>();
             for (Step branch : parallel.branches()) {
-                String group = isNamedByRule(branch, parallel.rules()) ? null : BRANCH_GROUP;
+                String group = parallel.isRace() || isNamedByRule(branch, parallel.rules()) ? null : BRANCH_GROUP;
                 branches.add(compileStep(branch, getDefaultName(branches.size()), group));
             }
-            return new JoinPlan(header, branches, parallel.minSuccess(), new RuleTable(parallel.rules(), branches));
+            return parallel.isRace() ? new RacePlan(header, branches, 0, Result.FAILURES, parallel.minSuccess(), Result.ERROR) : new JoinPlan(header, branches, parallel.minSuccess(), new RuleTable(parallel.rules(), branches));
         }
         return new IncrementPlan(header, counters.apply(((Action.Increment) action).counter()));
     }

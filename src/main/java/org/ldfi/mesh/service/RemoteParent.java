@@ -16,6 +16,10 @@ record RemoteParent(Scope scope, long spanId) implements Parent {
 
     @Override
     public void acceptChildResult(int childIndex, Result result) {
-        scope.host().getNetwork().sendResponse(new ResponseMessage(scope.attemptId(), result));
+        if (scope.crashPoints().atEnd()) {
+ scope.crashInstance();
+ } else {
+ scope.host().getNetwork().sendResponse(new ResponseMessage(scope.attemptId(), result));
+ }
     }
 }

@@ -1,5 +1,7 @@
 package org.ldfi.mesh.service;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Result;
@@ -17,13 +19,20 @@ final class SequencePlan extends Plan {
         this.rules = rules;
     }
 
+    /** Returns the names of the steps, in order. */
+    List<String> getStepNames() {
+        return Arrays.stream(children)
+                .flatMap(child -> child instanceof SequencePlan range ? range.getStepNames().stream() : Stream.of(child.header.name()))
+                .toList();
+    }
+
     @Override
     void start(Parent parent, int stage, int childIndex) {
         SequenceActivity activity = new SequenceActivity(parent, stage, childIndex);
         if (latencyMs == 0) {
             activity.continueAt(0);
         } else {
-            activity.network.schedule(latencyMs, () -> activity.continueAt(0));
+            activity.schedule(latencyMs, () -> activity.continueAt(0));
         }
     }
 
@@ -36,11 +45,18 @@ final class SequencePlan extends Plan {
         }
 
         void continueAt(int index) {
-            if (index < children.length) {
-                startChild(children[index], index);
-            } else {
+            if (index == children.length) {
                 finish(rules.applyRules(childResults, worstResult));
+            } else if (isCrashPoint(children[index])) {
+                // The step's span never ends, so it becomes a tombstone, as do the spans that wait for it.
+                new LeafActivity(children[index].header, this, getNextStage(), index).scope.crashInstance();
+            } else {
+                startChild(children[index], index);
             }
+        }
+
+        private boolean isCrashPoint(Plan child) {
+            return scope.instance() != null && !(child instanceof SequencePlan) && scope.crashPoints().stepNames().contains(child.header.name());
         }
 
         @Override

@@ -1,5 +1,7 @@
 package org.ldfi.mesh.service;
 
+import java.util.Map;
+import java.util.HashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
@@ -9,12 +11,16 @@ import org.ldfi.model.Request;
 public final class ServiceHost {
     private final CompiledMesh mesh;
     private final Request request;
-    private final Network network;
+    private final boolean hasMidRunCrash;
+ private final Network network;
+ private final Map<String, Instance> instances = new HashMap<>();
     private final int[] firstReplicas;
     private final Int2ObjectMap<Attempt> pendingAttempts = new Int2ObjectOpenHashMap<>();
     private final BitSet failedTelemetrySteps = new BitSet();
 
-    public ServiceHost(CompiledMesh mesh, long seed, Request request, Network network) {
+    /** {@code hasMidRunCrash} must be true if any request can come with crash points. */
+ public ServiceHost(CompiledMesh mesh, long seed, Request request, boolean hasMidRunCrash, Network network) {
+ this.hasMidRunCrash = hasMidRunCrash;
         this.mesh = mesh;
         this.request = request;
         this.network = network;
@@ -22,9 +28,10 @@ public final class ServiceHost {
     }
 
     /** Starts the handler of the called endpoint. */
-    public void receiveRequest(RequestMessage message) {
+    public void receiveRequest(RequestMessage message, CrashPoints crashPoints) {
+ Instance instance = hasMidRunCrash ? instances.computeIfAbsent(message.getInstanceName(), name -> new Instance(name, network)) : null;
         CallSite site = message.site();
-        Scope scope = new Scope(this, site.getService().index(), message.attemptId(), site.getChildren());
+        Scope scope = new Scope(this, site.getService().index(), message.attemptId(), site.getChildren(), instance, crashPoints);
         site.getEndpoint().handler().start(new RemoteParent(scope, message.attemptId()), 0, 0);
     }
 
@@ -33,7 +40,12 @@ public final class ServiceHost {
         pendingAttempts.remove(message.attemptId()).acceptChildResult(0, message.result());
     }
 
-    void registerAttempt(Attempt attempt) {
+    /** Records a tombstone for each span that a dead instance left open, after all work has ended. */
+ public void recordTombstones() {
+ instances.values().forEach(Instance::recordTombstones);
+ }
+
+ void registerAttempt(Attempt attempt) {
         pendingAttempts.put(attempt.spanId, attempt);
     }
 

@@ -14,6 +14,7 @@ import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
@@ -32,7 +33,8 @@ public final class WholeRunWorker implements StrategyWorker {
 
     private final int maxFaults;
     private final boolean hasSeveralGroups;
-    private final Predicate<Fault> isInScope;
+    private final List<FaultKind> kinds;
+ private final Predicate<Fault> isInScope;
     private final Map<Fault, Integer> pointIds = new ConcurrentHashMap<>();
     private final Map<ReferenceKey, List<Reference>> referencesByKey = new ConcurrentHashMap<>();
     private int referenceCount = 1;
@@ -40,7 +42,8 @@ public final class WholeRunWorker implements StrategyWorker {
     public WholeRunWorker(SearchOptions options) {
         maxFaults = options.maxFaults();
         hasSeveralGroups = new RequestGroups(options).getGroupCount() > 1;
-        isInScope = options.filter().toPredicate();
+        kinds = options.filter().kinds();
+ isInScope = options.filter().toPredicate();
     }
 
     @Override
@@ -87,7 +90,7 @@ public final class WholeRunWorker implements StrategyWorker {
 
     private void addReachedPoints(WholeRunObservation.Builder observation, Experiment experiment, TraceNode root) {
         BitSet reachedPoints = new BitSet();
-        for (Fault point : InjectionPoints.collectPoints(root, isInScope)) {
+        for (Fault point : InjectionPoints.collectPoints(root, kinds, isInScope)) {
             Integer pointId = pointIds.get(point);
             if (pointId == null) {
                 observation.addNewPoints(point.getId());

@@ -87,6 +87,15 @@ public final class EvidenceWriter {
             writeOptional(json, "input", rpc.input());
         } else if (kind instanceof SpanKind.Deadline deadline) {
             json.writeStringProperty("kind", "deadline").writeNumberProperty("timeout_ms", deadline.timeoutMs());
+        } else if (kind instanceof SpanKind.Race race) {
+            json.writeStringProperty("kind", "race").writeArrayPropertyStart("branches");
+            for (SpanKind.Race.Branch branch : race.branches()) {
+                json.writeStartObject().writeStringProperty("name", branch.name());
+                json.writeNumberProperty("offset_ms", branch.offsetMs()).writeEndObject();
+            }
+            json.writeEndArray().writeNumberProperty("min_success", race.minSuccess());
+            writeStrings(json, "successes", race.successes());
+            writeOptional(json, "failure_result", race.failureResult());
         } else if (kind instanceof SpanKind.CounterAdd add) {
             json.writeStringProperty("kind", "counter_add").writeStringProperty("key", add.key());
         } else if (kind instanceof SpanKind.CounterTest test) {

@@ -8,7 +8,9 @@ import static org.ldfi.target.external.JsonValues.readString;
 import static org.ldfi.target.external.JsonValues.readStrings;
 import static org.ldfi.target.external.JsonValues.requireField;
 
+import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.core.JsonToken;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
@@ -35,6 +37,10 @@ final class SpanReader {
     private @Nullable Integer atLeast;
     private boolean isFinal;
     private @Nullable List<String> values;
+    private @Nullable List<SpanKind.Race.Branch> branches;
+    private @Nullable List<String> successes;
+    private @Nullable Integer minSuccess;
+    private @Nullable String failureResult;
 
     private SpanReader() {}
 
@@ -68,8 +74,31 @@ final class SpanReader {
             case "at_least" -> atLeast = readInt(json, field);
             case "final" -> isFinal = readBoolean(json, field);
             case "values" -> values = readStrings(json, field);
+            case "branches" -> branches = readBranches(json);
+            case "successes" -> successes = readStrings(json, field);
+            case "min_success" -> minSuccess = readInt(json, field);
+            case "failure_result" -> failureResult = readString(json, field);
             default -> json.skipChildren();
         }
+    }
+
+    private static List<SpanKind.Race.Branch> readBranches(JsonParser json) throws MalformedAnswerException {
+        JsonValues.expectToken(json, JsonToken.START_ARRAY, "branches", "an array");
+        List<SpanKind.Race.Branch> branches = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            JsonValues.expectToken(json, JsonToken.START_OBJECT, "branches", "an array of objects");
+            String name = null;
+            long offsetMs = 0;
+            for (String field = readFieldName(json); field != null; field = readFieldName(json)) {
+                switch (field) {
+                    case "name" -> name = readString(json, field);
+                    case "offset_ms" -> offsetMs = readLong(json, field);
+                    default -> json.skipChildren();
+                }
+            }
+            branches.add(new SpanKind.Race.Branch(requireField(name, "name"), offsetMs));
+        }
+        return List.copyOf(branches);
     }
 
     private Span buildSpan() throws MalformedAnswerException {
@@ -97,6 +126,7 @@ final class SpanReader {
                         requireField(latencyMs, "latency_ms"),
                         input);
             case "deadline" -> new SpanKind.Deadline(requireField(timeoutMs, "timeout_ms"));
+            case "race" -> new SpanKind.Race(requireField(branches, "branches"), requireField(successes, "successes"), requireField(minSuccess, "min_success"), failureResult);
             case "counter_add" -> new SpanKind.CounterAdd(requireField(key, "key"));
             case "counter_test" ->
                 new SpanKind.CounterTest(requireField(key, "key"), requireField(atLeast, "at_least"), isFinal);

@@ -33,9 +33,8 @@ final class StepReader {
             "retry_on",
             "failover",
             "replica",
-            "retry_budget",
-            "circuit_breaker");
-    private static final List<String> PARALLEL_KEYS = List.of("min_success", "rules");
+            "retry_budget", "circuit_breaker", "hedge_delay_ms");
+    private static final List<String> PARALLEL_KEYS = List.of("min_success", "rules", "race");
     private static final String[] ALL_KEYS = Stream.of(ACTION_KEYS, COMMON_KEYS, CALL_KEYS, PARALLEL_KEYS)
             .flatMap(List::stream)
             .toArray(String[]::new);
@@ -111,6 +110,9 @@ final class StepReader {
             throw targetNode.createUnknownError("endpoint", replicasByEndpoint.keySet());
         }
         calls.add(new CallGraph.Edge(stepName, targetNode));
+        if (node.findValue("hedge_delay_ms") != null) {
+            rejectKeys(node, "'hedge_delay_ms'", List.of("backoff_ms", "retry_budget", "circuit_breaker"));
+        }
         int separator = target.indexOf('.');
         return new Action.Call(
                 target.substring(0, separator),
@@ -122,13 +124,28 @@ final class StepReader {
                 node.readOrDefault("failover", YamlNode::asBoolean, true),
                 node.readOptional("replica", value -> value.asInteger(0, replicas - 1)),
                 node.readOptional("retry_budget", value -> readCounterLimit(value, "limit")),
-                node.readOptional("circuit_breaker", value -> readCounterLimit(value, "threshold")));
+                node.readOptional("circuit_breaker", value -> readCounterLimit(value, "threshold")), node.readOptional("hedge_delay_ms", StepReader::readNumber));
     }
 
     private Action.Parallel readParallel(YamlNode node) {
         List<Step> branches = readSteps(node.readList("parallel"));
-        int minSuccess = node.readInteger("min_success", 0, branches.size(), branches.size());
-        return new Action.Parallel(branches, minSuccess, readRules(node, branches));
+        boolean isRace = node.readOrDefault("race", YamlNode::asBoolean, false);
+        if (isRace) {
+            rejectKeys(node, "'race: true'", List.of("rules"));
+            if (branches.isEmpty()) {
+                throw node.createError("'race: true' needs at least one branch");
+            }
+        }
+        int minSuccess = node.readInteger("min_success", isRace ? 1 : 0, branches.size(), branches.size());
+        return new Action.Parallel(branches, minSuccess, readRules(node, branches), isRace);
+    }
+
+    private static void rejectKeys(YamlNode node, String feature, List<String> keys) {
+        node.asMapping().forEach((key, entry) -> {
+            if (keys.contains(key)) {
+                throw entry.key().createError("key '" + key + "' cannot be combined with " + feature);
+            }
+        });
     }
 
     private static Action.CounterLimit readCounterLimit(YamlNode node, String limitKey) {

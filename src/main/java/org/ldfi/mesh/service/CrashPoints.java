@@ -1,0 +1,13 @@
+package org.ldfi.mesh.service;
+
+import java.util.Set;
+
+/**
+ * The points of one handler at which the network layer kills its instance.
+ *
+ * @param atEnd whether the instance dies when the handler ends
+ * @param stepNames the steps at whose start it dies
+ */
+public record CrashPoints(boolean atEnd, Set<String> stepNames) {
+    public static final CrashPoints NONE = new CrashPoints(false, Set.of());
+}

@@ -1,0 +1,54 @@
+package org.ldfi.mesh.service;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.InputException;
+import org.ldfi.model.NearestName;
+
+/** Resolves the subject of a fault that a user typed, and names the first part that the mesh lacks. */
+record FaultValidator(Fault fault) {
+    void checkSubject(Collection<CompiledService> services, List<CallSite> allSites, List<CallSite> clientSites) {
+        String subject = fault.subject();
+        switch (fault.kind()) {
+            case CRASH -> checkName("instance", subject, services.stream().flatMap(service -> service.instanceNames().stream()));
+            case OUTAGE -> checkName("service", subject, services.stream().map(CompiledService::name));
+            case PARTITION -> checkName("link", subject, allSites.stream().map(CallSite::getLink).filter(Objects::nonNull));
+            case DROP_REQUEST, DROP_RESPONSE, CRASH_DURING -> findCallSite(subject, clientSites);
+            case CRASH_BEFORE -> {
+                int separator = subject.indexOf(FaultKind.STEP_SEPARATOR);
+                if (separator < 0) {
+                    throw new InputException("malformed fault id '" + fault + "'; expected crash-before:PATH#STEP");
+                }
+                SequencePlan handler = findCallSite(subject.substring(0, separator), clientSites).getEndpoint().handler();
+                checkName("step", subject.substring(separator + 1), handler.getStepNames().stream());
+            }
+        }
+    }
+
+    private CallSite findCallSite(String attemptPath, List<CallSite> clientSites) {
+        CallSite match = null;
+        for (String segment : attemptPath.split("/", -1)) {
+            Map<String, CallSite> sitesByAttemptName = new TreeMap<>();
+            for (CallSite site : match == null ? clientSites : match.getChildren()) {
+                site.getCall().getAttempts().forEach(attempt -> sitesByAttemptName.put(attempt.header.name(), site));
+            }
+            checkName("attempt", segment, sitesByAttemptName.keySet().stream());
+            match = sitesByAttemptName.get(segment);
+        }
+        return Objects.requireNonNull(match);
+    }
+
+    private void checkName(String category, String name, Stream<String> knownNames) {
+        List<String> names = knownNames.distinct().sorted().toList();
+        if (!names.contains(name)) {
+            throw new InputException("unknown fault id '" + fault + "': the mesh has no " + category + " '" + name + "'"
+                    + NearestName.formatHint(name, names));
+        }
+    }
+}
