@@ -51,7 +51,9 @@ final class CrashChecks {
         }
         for (TraceNode step : InjectionPoints.listSteps(handler)) {
             if (rpc.scope.hasStepFault(step.getName())) {
-                if (!isTombstone || !InjectionPoints.isTombstone(step) || !step.getChildren().isEmpty()) {
+                if (!isTombstone
+                        || !InjectionPoints.isTombstone(step)
+                        || !step.getChildren().isEmpty()) {
                     return "a step that ran in spite of its crash";
                 }
                 deathTimesMs.merge(rpc.scope.getInstance(), step.getStartMs(), Math::min);
@@ -70,9 +72,12 @@ final class CrashChecks {
         if (deathTimeMs != null && Math.max(node.getStartMs(), node.getEndMs()) > deathTimeMs) {
             return "a span that ends after its instance crashed";
         }
-        if (node.getKind() instanceof SpanKind.Rpc rpc && node.children.isEmpty() && spanChecks.isDelivered(node, rpc)) {
+        if (node.getKind() instanceof SpanKind.Rpc rpc
+                && node.children.isEmpty()
+                && spanChecks.isDelivered(node, rpc)) {
             Long calleeDeathTimeMs = deathTimesMs.get(rpc.instance());
-            if (calleeDeathTimeMs == null || (hasExactTimes && node.getStartMs() + rpc.latencyMs() <= calleeDeathTimeMs)) {
+            if (calleeDeathTimeMs == null
+                    || (hasExactTimes && node.getStartMs() + rpc.latencyMs() <= calleeDeathTimeMs)) {
                 return SpanChecks.ABSENT_HANDLER;
             }
         }

@@ -44,7 +44,8 @@ final class EvidenceDigest {
             return mixValue(hash + 3, deadline.timeoutMs());
         }
         if (kind instanceof SpanKind.Race race) {
-            long raceHash = mixValue(hash + 8, packPair(race.successes().hashCode(), Objects.hashCode(race.failureResult())));
+            long raceHash =
+                    mixValue(hash + 8, packPair(race.successes().hashCode(), Objects.hashCode(race.failureResult())));
             for (SpanKind.Race.Branch branch : race.branches()) {
                 raceHash = mixValue(mixValue(raceHash, branch.name().hashCode()), branch.offsetMs());
             }

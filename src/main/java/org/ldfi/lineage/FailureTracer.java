@@ -67,8 +67,7 @@ final class FailureTracer {
         List<TraceNode> children = node.getChildren();
         String result = node.getResult();
         if (node.getKind() instanceof SpanKind.Rpc rpc) {
-            if (children.isEmpty()
-                    || (isFailure(result) && !hasFailedHandler(node))) {
+            if (children.isEmpty() || (isFailure(result) && !hasFailedHandler(node))) {
                 return createCause(SpanNames.getCallName(node.getName()), "no attempt succeeded");
             }
             service = SpanNames.getServiceName(rpc.instance());
@@ -139,7 +138,9 @@ final class FailureTracer {
 
     private static boolean hasFailedHandler(TraceNode rpc) {
         List<TraceNode> children = rpc.getChildren();
-        return !children.isEmpty() && isFailure(children.get(0).getResult()) && !InjectionPoints.isTombstone(children.get(0));
+        return !children.isEmpty()
+                && isFailure(children.get(0).getResult())
+                && !InjectionPoints.isTombstone(children.get(0));
     }
 
     /** Every result is a failure, except the mesh format's successes and HTTP status codes below 400. */

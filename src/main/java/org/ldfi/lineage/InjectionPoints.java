@@ -23,7 +23,8 @@ import org.ldfi.model.TraceNode;
 public final class InjectionPoints {
     private static final String STEP_RANGE_PREFIX = "(steps-";
 
-    private record Visit(TraceNode node, String pathPrefix, @Nullable String instance) {}
+    private record Visit(
+            TraceNode node, String pathPrefix, @Nullable String instance) {}
 
     private InjectionPoints() {}
 
@@ -52,12 +53,13 @@ public final class InjectionPoints {
             for (TraceNode child : visit.node().getChildren()) {
                 queue.add(new Visit(child, pathPrefix, instance));
             }
- }
- points.removeIf(isInScope.negate());
- return points;
- }
+        }
+        points.removeIf(isInScope.negate());
+        return points;
+    }
 
-    private static void visitSubjects(FaultKind kind, Visit attempt, SpanKind.Rpc rpc, String path, Consumer<String> visitor) {
+    private static void visitSubjects(
+            FaultKind kind, Visit attempt, SpanKind.Rpc rpc, String path, Consumer<String> visitor) {
         switch (kind) {
             case CRASH -> visitor.accept(rpc.instance());
             case DROP_REQUEST, DROP_RESPONSE -> visitor.accept(path);
@@ -75,7 +77,8 @@ public final class InjectionPoints {
             }
             case CRASH_BEFORE -> {
                 for (TraceNode handler : attempt.node().getChildren()) {
-                    listSteps(handler).forEach(step -> visitor.accept(path + FaultKind.STEP_SEPARATOR + step.getName()));
+                    listSteps(handler)
+                            .forEach(step -> visitor.accept(path + FaultKind.STEP_SEPARATOR + step.getName()));
                 }
             }
         }
@@ -83,7 +86,9 @@ public final class InjectionPoints {
 
     /** Returns the subject of the partition that drops the requests between two instances. */
     public static String getLink(String callerInstance, String calleeInstance) {
-        return SpanNames.getServiceName(callerInstance) + FaultKind.LINK_SEPARATOR + SpanNames.getServiceName(calleeInstance);
+        return SpanNames.getServiceName(callerInstance)
+                + FaultKind.LINK_SEPARATOR
+                + SpanNames.getServiceName(calleeInstance);
     }
 
     /** Returns the steps that {@code handler} started: its internal children, with each range replaced by its own. */

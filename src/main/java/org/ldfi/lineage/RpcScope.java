@@ -38,7 +38,9 @@ final class RpcScope {
         for (int index = 0; index < faults.size(); index++) {
             String subject = faults.get(index).subject();
             if (subject.startsWith(rpcName, pathLength + 1)
-                    && (subject.length() == end || subject.charAt(end) == '/' || subject.charAt(end) == FaultKind.STEP_SEPARATOR)) {
+                    && (subject.length() == end
+                            || subject.charAt(end) == '/'
+                            || subject.charAt(end) == FaultKind.STEP_SEPARATOR)) {
                 matches = matches.isEmpty() ? new ArrayList<>() : matches;
                 matches.add(faults.get(index));
             }
@@ -59,7 +61,8 @@ final class RpcScope {
     /** Returns whether the run requested a crash before the step {@code stepName} of this rpc's handler. */
     boolean hasStepFault(String stepName) {
         for (Fault fault : faults) {
-            if (fault.kind() == FaultKind.CRASH_BEFORE && fault.subject().substring(pathLength).equals(FaultKind.STEP_SEPARATOR + stepName)) {
+            if (fault.kind() == FaultKind.CRASH_BEFORE
+                    && fault.subject().substring(pathLength).equals(FaultKind.STEP_SEPARATOR + stepName)) {
                 return true;
             }
         }

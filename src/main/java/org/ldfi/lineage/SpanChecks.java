@@ -50,8 +50,10 @@ final class SpanChecks {
 
     private boolean isRequestDropped(SpanNode node, SpanKind.Rpc rpc) {
         return node.scope.hasFault(FaultKind.DROP_REQUEST)
-                || (!partitionedLinks.isEmpty() && !node.scope.getCallerInstance().isEmpty()
-                        && partitionedLinks.contains(InjectionPoints.getLink(node.scope.getCallerInstance(), rpc.instance())));
+                || (!partitionedLinks.isEmpty()
+                        && !node.scope.getCallerInstance().isEmpty()
+                        && partitionedLinks.contains(
+                                InjectionPoints.getLink(node.scope.getCallerInstance(), rpc.instance())));
     }
 
     private boolean isDownFromStart(SpanKind.Rpc rpc) {
@@ -99,12 +101,14 @@ final class SpanChecks {
         String result = node.getResult();
         boolean isRequestDropped = isRequestDropped(node, rpc);
         boolean isCrashed = isDownFromStart(rpc);
-        if ((isRequestDropped || node.scope.hasFault(FaultKind.DROP_RESPONSE)) && !result.equals(Results.TIMEOUT) && !InjectionPoints.isTombstone(node)) {
+        if ((isRequestDropped || node.scope.hasFault(FaultKind.DROP_RESPONSE))
+                && !result.equals(Results.TIMEOUT)
+                && !InjectionPoints.isTombstone(node)) {
             return "a dropped message with a result other than timeout";
         }
         if (node.children.isEmpty()) {
             if (!isRequestDropped && !isCrashed && !hasMidRunCrash) {
- return ABSENT_HANDLER;
+                return ABSENT_HANDLER;
             }
             return isNetworkResult(result) ? null : "a response from a crashed instance";
         }

@@ -1,8 +1,8 @@
 package org.ldfi.lineage;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
@@ -26,7 +26,7 @@ final class SpanTree {
         List<Span> spans = evidence.spans();
         RpcScope clientScope = RpcScope.createClientScope(experiment.faults().faults());
         checks = new SpanChecks(experiment, evidence);
- crashChecks = experiment.faults().hasMidRunCrash() ? new CrashChecks(checks, evidence.structured()) : null;
+        crashChecks = experiment.faults().hasMidRunCrash() ? new CrashChecks(checks, evidence.structured()) : null;
         nodes = new SpanNode[spans.size()];
         for (int index = 0; index < nodes.length; index++) {
             nodes[index] = new SpanNode(spans.get(index), clientScope);

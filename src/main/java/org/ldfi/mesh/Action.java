@@ -23,7 +23,8 @@ public sealed interface Action {
             boolean failover,
             @Nullable Integer replica,
             @Nullable CounterLimit retryBudget,
-            @Nullable CounterLimit circuitBreaker, @Nullable Integer hedgeDelayMs)
+            @Nullable CounterLimit circuitBreaker,
+            @Nullable Integer hedgeDelayMs)
             implements Action {
         public static final int DEFAULT_TIMEOUT_MS = 1000;
 

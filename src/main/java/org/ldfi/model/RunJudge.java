@@ -1,9 +1,8 @@
 package org.ldfi.model;
 
-import java.util.function.Function;
-import java.util.List;
 import java.util.Collection;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.function.Function;
 
 /** The evidence checks, for a search that needs only outcomes and reached points. Implementations are thread-safe. */
 public interface RunJudge {

@@ -27,7 +27,11 @@ public sealed interface SpanKind {
      * @param successes from best to worst
      * @param failureResult the result with too few successes, or null for that of the last branch
      */
-    record Race(List<Branch> branches, List<String> successes, int minSuccess, @Nullable String failureResult) implements SpanKind {
+    record Race(
+            List<Branch> branches,
+            List<String> successes,
+            int minSuccess,
+            @Nullable String failureResult) implements SpanKind {
         /** A child that the race may start. */
         public record Branch(String name, long offsetMs) {}
     }

@@ -132,7 +132,8 @@ final class Traversal {
         if (!run.passed()) {
             failingSets.add(set);
         } else if (set.size() < search.maxFaults()) {
-            passingSets.put(set, internPoints(run.reachedPoints().apply(search.filter().kinds())));
+            passingSets.put(
+                    set, internPoints(run.reachedPoints().apply(search.filter().kinds())));
         }
     }
 

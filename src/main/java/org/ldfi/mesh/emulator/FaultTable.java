@@ -44,7 +44,9 @@ final class FaultTable {
                 case CRASH_BEFORE -> {
                     int separator = subject.indexOf(FaultKind.STEP_SEPARATOR);
                     if (separator >= 0) {
-                        insertPath(root, subject.substring(0, separator)).crashStepNames.add(subject.substring(separator + 1));
+                        insertPath(root, subject.substring(0, separator))
+                                .crashStepNames
+                                .add(subject.substring(separator + 1));
                     }
                 }
             }
@@ -70,7 +72,8 @@ final class FaultTable {
 
     boolean isRequestDropped(RequestMessage request) {
         PathNode node = nodesByAttemptId.get(request.attemptId());
-        return (node != null && node.dropsRequest) || partitionedLinks.contains(request.site().getLink());
+        return (node != null && node.dropsRequest)
+                || partitionedLinks.contains(request.site().getLink());
     }
 
     boolean isResponseDropped(int attemptId) {
@@ -90,6 +93,7 @@ final class FaultTable {
     /** Returns whether the instance is down when {@code request} arrives at {@code timeMs}. */
     boolean isRefused(RequestMessage request, long timeMs) {
         Long deathTimeMs = deathTimesMs.get(request.getInstanceName());
-        return (deathTimeMs != null && deathTimeMs < timeMs) || downServices.contains(request.site().getService().name());
+        return (deathTimeMs != null && deathTimeMs < timeMs)
+                || downServices.contains(request.site().getService().name());
     }
 }

@@ -27,7 +27,12 @@ final class VirtualNetwork implements Network {
         latencyMs = mesh.getNetworkLatencyMs();
         counters = new Counters(mesh.getCounterCount());
         faults = new FaultTable(experiment.faults());
-        host = new ServiceHost(mesh, experiment.seed(), experiment.request(), experiment.faults().hasMidRunCrash(), this);
+        host = new ServiceHost(
+                mesh,
+                experiment.seed(),
+                experiment.request(),
+                experiment.faults().hasMidRunCrash(),
+                this);
     }
 
     Evidence runToCompletion() throws TargetException {
@@ -42,7 +47,7 @@ final class VirtualNetwork implements Network {
             events.runCurrentEvents();
         }
         host.recordTombstones();
- Client.Report report = client.finishRun(counters::getTotal);
+        Client.Report report = client.finishRun(counters::getTotal);
         return new Evidence(
                 report.isOutcomeLost() ? null : report.failureReason() == null,
                 report.isOutcomeLost() ? null : report.failureReason(),

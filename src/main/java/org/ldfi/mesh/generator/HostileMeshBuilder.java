@@ -30,7 +30,7 @@ final class HostileMeshBuilder {
 
     private final RandomSource random;
     private final boolean hasRaces;
- private final int latencyMs;
+    private final int latencyMs;
     private final int[] replicas;
     private final List<String> counters;
     private final int counterPercent;
@@ -51,8 +51,8 @@ final class HostileMeshBuilder {
     private record Timed<T>(T value, Timing timing) {}
 
     HostileMeshBuilder(RandomSource random, boolean hasRaces) {
- this.random = random;
- this.hasRaces = hasRaces;
+        this.random = random;
+        this.hasRaces = hasRaces;
         latencyMs = random.choose(1, 1, 1, 2);
         replicas = IntStream.range(0, random.drawInteger(2, 5))
                 .map(index -> random.choose(1, 2, 2, 3))
@@ -204,12 +204,17 @@ final class HostileMeshBuilder {
                 .orElse(0);
         if (hasRaces && random.drawChance(65)) {
             minSuccess = random.drawInteger(1, Math.max(1, branches.size() - 1));
-            int quorumMs = branches.stream().map(step -> step.timing().durationMs()).sorted().toList().get(minSuccess - 1);
+            int quorumMs = branches.stream()
+                    .map(step -> step.timing().durationMs())
+                    .sorted()
+                    .toList()
+                    .get(minSuccess - 1);
             return new Timed<>(
                     new Action.Parallel(getValues(branches), minSuccess, List.of(), true),
                     new Timing(quorumMs, random.choose(durationMs - quorumMs, chooseDelay(branches))));
         }
-        return new Timed<>( new Action.Parallel(getValues(branches), minSuccess, drawRules(branches), false),
+        return new Timed<>(
+                new Action.Parallel(getValues(branches), minSuccess, drawRules(branches), false),
                 new Timing(durationMs, chooseDelay(branches)));
     }
 
@@ -239,7 +244,9 @@ final class HostileMeshBuilder {
             step.circuitBreaker = null;
         }
         int retryMs = attempts > 1 ? step.backoffMs : -roundTrip.durationMs();
-        int delayMs = step.hedgeDelayMs != null ? step.hedgeDelayMs : random.choose(step.timeoutMs + retryMs, 2 * latencyMs + retryMs, roundTrip.delayMs());
+        int delayMs = step.hedgeDelayMs != null
+                ? step.hedgeDelayMs
+                : random.choose(step.timeoutMs + retryMs, 2 * latencyMs + retryMs, roundTrip.delayMs());
         return new Timed<>(
                 step.createCall(getServiceName(callee.serviceIndex()), callee.endpoint()),
                 new Timing(Math.min(step.timeoutMs, roundTrip.durationMs()), Math.max(0, delayMs)));

@@ -38,7 +38,8 @@ final class StepBuilder {
     Action.@Nullable CounterLimit retryBudget;
     Action.@Nullable CounterLimit circuitBreaker;
 
-    @Nullable Integer hedgeDelayMs;
+    @Nullable
+    Integer hedgeDelayMs;
 
     StepBuilder(@Nullable String name) {
         this.name = name;
@@ -59,7 +60,8 @@ final class StepBuilder {
                 failover,
                 replica,
                 retryBudget,
-                circuitBreaker, hedgeDelayMs);
+                circuitBreaker,
+                hedgeDelayMs);
     }
 
     Step build(Action action) {

@@ -1,7 +1,7 @@
 package org.ldfi.mesh.service;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Result;
 import org.ldfi.model.SpanKind;
 
@@ -35,9 +35,9 @@ final class Attempt extends Activity {
 
     @Override
     public void acceptChildResult(int childIndex, Result result) {
- if (scope.isAlive()) {
- Objects.requireNonNull(timeout).cancel();
- finish(result);
- }
+        if (scope.isAlive()) {
+            Objects.requireNonNull(timeout).cancel();
+            finish(result);
+        }
     }
 }

@@ -17,7 +17,8 @@ final class AttemptPlan extends Plan {
         Action.Call action = site.getCall().getAction();
         int replica = parent.getScope().host().getFirstReplica(site);
         if (action.failover()) {
-            replica = (replica + attemptIndex) % site.getService().instanceNames().size();
+            replica =
+                    (replica + attemptIndex) % site.getService().instanceNames().size();
         }
         new Attempt(header, parent, stage, attemptIndex, site, replica).sendRequest();
     }

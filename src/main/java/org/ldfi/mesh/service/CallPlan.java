@@ -11,7 +11,7 @@ import org.ldfi.mesh.Result;
 final class CallPlan extends Plan {
     private final String stepName;
     private final Action.Call action;
-    
+
     private final int retryMask;
     private final Counter.@Nullable Test budget;
     private final Counter.@Nullable Test breaker;
@@ -25,12 +25,13 @@ final class CallPlan extends Plan {
         super(header);
         this.stepName = stepName;
         this.action = action;
-        
+
         retryMask = toMask(action.retryOn());
         budget = createTest(action.retryBudget(), counters);
         breaker = createTest(action.circuitBreaker(), counters);
         attempts = IntStream.rangeClosed(1, action.attempts())
-                .mapToObj(number -> new AttemptPlan(stepName + "@" + number, callIndex)).toList();
+                .mapToObj(number -> new AttemptPlan(stepName + "@" + number, callIndex))
+                .toList();
         budgetTestNames = createNames("budget", budget);
         budgetAddNames = createNames("budget-add", budget);
         breakerAddNames = createNames("breaker-add", breaker);
@@ -57,11 +58,11 @@ final class CallPlan extends Plan {
 
     String getAttemptName(int attemptNumber) {
         return attempts.get(attemptNumber - 1).header.name();
- }
+    }
 
- List<AttemptPlan> getAttempts() {
- return attempts;
- }
+    List<AttemptPlan> getAttempts() {
+        return attempts;
+    }
 
     @Override
     void start(Parent parent, int stage, int childIndex) {

@@ -1,23 +1,29 @@
 package org.ldfi.mesh.service;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /** A node of the call tree: one call step under one call path. Immutable. */
 public final class CallSite {
     private final int index;
     private final String callPath;
     private final @Nullable String link;
- private final CallPlan call;
+    private final CallPlan call;
     private final CompiledEndpoint endpoint;
     private final List<CallSite> children;
 
-    CallSite(int index, String callPath, @Nullable String link, CallPlan call, CompiledEndpoint endpoint, List<CallSite> children) {
+    CallSite(
+            int index,
+            String callPath,
+            @Nullable String link,
+            CallPlan call,
+            CompiledEndpoint endpoint,
+            List<CallSite> children) {
         this.index = index;
         this.callPath = callPath;
- this.link = link;
+        this.link = link;
         this.call = call;
         this.endpoint = endpoint;
         this.children = children;
@@ -34,11 +40,11 @@ public final class CallSite {
     }
 
     /** Returns {@code CALLER>CALLEE}, or null for a call of the client. */
- public @Nullable String getLink() {
- return link;
- }
+    public @Nullable String getLink() {
+        return link;
+    }
 
- String getCallPath() {
+    String getCallPath() {
         return callPath;
     }
 

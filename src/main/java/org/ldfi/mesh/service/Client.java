@@ -39,7 +39,9 @@ public final class Client {
                 host,
                 CompiledMesh.CLIENT,
                 RequestMessage.NO_ATTEMPT,
-                host.getMesh().getClientCallSites(), null, CrashPoints.NONE);
+                host.getMesh().getClientCallSites(),
+                null,
+                CrashPoints.NONE);
         root = new Activity(Plan.Header.of("run"), new RemoteParent(clientScope, Span.NO_PARENT), 0, 0) {
             @Override
             public void acceptChildResult(int index, Result result) {

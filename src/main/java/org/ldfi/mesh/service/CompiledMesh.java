@@ -1,19 +1,16 @@
 package org.ldfi.mesh.service;
 
-import org.ldfi.model.FaultKind;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.model.Fault;
-import org.ldfi.model.InputException;
-import org.ldfi.model.NearestName;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.SpanKind;
 
 /** A valid mesh with its plans and its call tree precomputed. Thread-safe; the workers of a process should share it. */
@@ -56,15 +53,23 @@ public final class CompiledMesh {
         return counters.computeIfAbsent(name, key -> new Counter(counters.size(), new SpanKind.CounterAdd(key)));
     }
 
-    private List<CallSite> expandCalls(String prefix, @Nullable CompiledService caller, List<CallPlan> calls, Map<String, CompiledEndpoint> endpoints) {
+    private List<CallSite> expandCalls(
+            String prefix,
+            @Nullable CompiledService caller,
+            List<CallPlan> calls,
+            Map<String, CompiledEndpoint> endpoints) {
         List<CallSite> sites = new ArrayList<>(calls.size());
         for (CallPlan call : calls) {
             String callPath = prefix + call.getStepName();
             CompiledEndpoint endpoint =
                     Objects.requireNonNull(endpoints.get(call.getAction().getTarget()));
             List<CallSite> children = expandCalls(callPath + "/", endpoint.service(), endpoint.calls(), endpoints);
-            String link = caller == null ? null : caller.name() + FaultKind.LINK_SEPARATOR + endpoint.service().name();
- CallSite site = new CallSite(callSites.size(), callPath, link, call, endpoint, children);
+            String link = caller == null
+                    ? null
+                    : caller.name()
+                            + FaultKind.LINK_SEPARATOR
+                            + endpoint.service().name();
+            CallSite site = new CallSite(callSites.size(), callPath, link, call, endpoint, children);
             callSites.add(site);
             sites.add(site);
         }

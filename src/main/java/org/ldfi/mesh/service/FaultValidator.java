@@ -16,16 +16,23 @@ record FaultValidator(Fault fault) {
     void checkSubject(Collection<CompiledService> services, List<CallSite> allSites, List<CallSite> clientSites) {
         String subject = fault.subject();
         switch (fault.kind()) {
-            case CRASH -> checkName("instance", subject, services.stream().flatMap(service -> service.instanceNames().stream()));
+            case CRASH ->
+                checkName("instance", subject, services.stream().flatMap(service -> service.instanceNames().stream()));
             case OUTAGE -> checkName("service", subject, services.stream().map(CompiledService::name));
-            case PARTITION -> checkName("link", subject, allSites.stream().map(CallSite::getLink).filter(Objects::nonNull));
+            case PARTITION ->
+                checkName(
+                        "link",
+                        subject,
+                        allSites.stream().map(CallSite::getLink).filter(Objects::nonNull));
             case DROP_REQUEST, DROP_RESPONSE, CRASH_DURING -> findCallSite(subject, clientSites);
             case CRASH_BEFORE -> {
                 int separator = subject.indexOf(FaultKind.STEP_SEPARATOR);
                 if (separator < 0) {
                     throw new InputException("malformed fault id '" + fault + "'; expected crash-before:PATH#STEP");
                 }
-                SequencePlan handler = findCallSite(subject.substring(0, separator), clientSites).getEndpoint().handler();
+                SequencePlan handler = findCallSite(subject.substring(0, separator), clientSites)
+                        .getEndpoint()
+                        .handler();
                 checkName("step", subject.substring(separator + 1), handler.getStepNames().stream());
             }
         }

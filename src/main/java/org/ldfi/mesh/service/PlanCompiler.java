@@ -1,6 +1,5 @@
 package org.ldfi.mesh.service;
 
-import org.ldfi.mesh.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Action;
 import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.Result;
 import org.ldfi.mesh.Rule;
 import org.ldfi.mesh.Step;
 import org.ldfi.model.SpanKind;
@@ -102,8 +102,10 @@ final class PlanCompiler {
         if (action instanceof Action.Call call) {
             CallPlan plan = new CallPlan(header, stepName, call, calls.size(), counters);
             calls.add(plan);
- Integer hedgeDelayMs = call.hedgeDelayMs();
- return hedgeDelayMs == null ? plan : new RacePlan(header, plan.getAttempts(), hedgeDelayMs, call.retryOn(), 1, null);
+            Integer hedgeDelayMs = call.hedgeDelayMs();
+            return hedgeDelayMs == null
+                    ? plan
+                    : new RacePlan(header, plan.getAttempts(), hedgeDelayMs, call.retryOn(), 1, null);
         }
         if (action instanceof Action.Parallel parallel) {
             List<Plan> branches = new ArrayList<>();
@@ -111,7 +113,9 @@ final class PlanCompiler {
                 String group = parallel.isRace() || isNamedByRule(branch, parallel.rules()) ? null : BRANCH_GROUP;
                 branches.add(compileStep(branch, getDefaultName(branches.size()), group));
             }
-            return parallel.isRace() ? new RacePlan(header, branches, 0, Result.FAILURES, parallel.minSuccess(), Result.ERROR) : new JoinPlan(header, branches, parallel.minSuccess(), new RuleTable(parallel.rules(), branches));
+            return parallel.isRace()
+                    ? new RacePlan(header, branches, 0, Result.FAILURES, parallel.minSuccess(), Result.ERROR)
+                    : new JoinPlan(header, branches, parallel.minSuccess(), new RuleTable(parallel.rules(), branches));
         }
         return new IncrementPlan(header, counters.apply(((Action.Increment) action).counter()));
     }

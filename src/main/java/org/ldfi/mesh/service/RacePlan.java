@@ -36,7 +36,8 @@ final class RacePlan extends Plan {
         this.failureResult = failureResult;
         kind = new SpanKind.Race(
                 IntStream.range(0, branches.size())
-                        .mapToObj(index -> new SpanKind.Race.Branch(branches.get(index).header.name(), index * intervalMs))
+                        .mapToObj(index -> new SpanKind.Race.Branch(
+                                branches.get(index).header.name(), index * intervalMs))
                         .toList(),
                 successes.stream().map(Result::getLabel).toList(),
                 minSuccess,

@@ -17,9 +17,9 @@ record RemoteParent(Scope scope, long spanId) implements Parent {
     @Override
     public void acceptChildResult(int childIndex, Result result) {
         if (scope.crashPoints().atEnd()) {
- scope.crashInstance();
- } else {
- scope.host().getNetwork().sendResponse(new ResponseMessage(scope.attemptId(), result));
- }
+            scope.crashInstance();
+        } else {
+            scope.host().getNetwork().sendResponse(new ResponseMessage(scope.attemptId(), result));
+        }
     }
 }

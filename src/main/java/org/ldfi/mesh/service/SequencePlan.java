@@ -1,8 +1,8 @@
 package org.ldfi.mesh.service;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Result;
 
@@ -22,7 +22,9 @@ final class SequencePlan extends Plan {
     /** Returns the names of the steps, in order. */
     List<String> getStepNames() {
         return Arrays.stream(children)
-                .flatMap(child -> child instanceof SequencePlan range ? range.getStepNames().stream() : Stream.of(child.header.name()))
+                .flatMap(child -> child instanceof SequencePlan range
+                        ? range.getStepNames().stream()
+                        : Stream.of(child.header.name()))
                 .toList();
     }
 
@@ -56,7 +58,9 @@ final class SequencePlan extends Plan {
         }
 
         private boolean isCrashPoint(Plan child) {
-            return scope.instance() != null && !(child instanceof SequencePlan) && scope.crashPoints().stepNames().contains(child.header.name());
+            return scope.instance() != null
+                    && !(child instanceof SequencePlan)
+                    && scope.crashPoints().stepNames().contains(child.header.name());
         }
 
         @Override

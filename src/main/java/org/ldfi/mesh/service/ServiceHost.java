@@ -1,10 +1,10 @@
 package org.ldfi.mesh.service;
 
-import java.util.Map;
-import java.util.HashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import org.ldfi.model.Request;
 
 /** The message handlers of any number of service instances, for one run. Used by one thread at a time. */
@@ -12,15 +12,15 @@ public final class ServiceHost {
     private final CompiledMesh mesh;
     private final Request request;
     private final boolean hasMidRunCrash;
- private final Network network;
- private final Map<String, Instance> instances = new HashMap<>();
+    private final Network network;
+    private final Map<String, Instance> instances = new HashMap<>();
     private final int[] firstReplicas;
     private final Int2ObjectMap<Attempt> pendingAttempts = new Int2ObjectOpenHashMap<>();
     private final BitSet failedTelemetrySteps = new BitSet();
 
     /** {@code hasMidRunCrash} must be true if any request can come with crash points. */
- public ServiceHost(CompiledMesh mesh, long seed, Request request, boolean hasMidRunCrash, Network network) {
- this.hasMidRunCrash = hasMidRunCrash;
+    public ServiceHost(CompiledMesh mesh, long seed, Request request, boolean hasMidRunCrash, Network network) {
+        this.hasMidRunCrash = hasMidRunCrash;
         this.mesh = mesh;
         this.request = request;
         this.network = network;
@@ -29,9 +29,12 @@ public final class ServiceHost {
 
     /** Starts the handler of the called endpoint. */
     public void receiveRequest(RequestMessage message, CrashPoints crashPoints) {
- Instance instance = hasMidRunCrash ? instances.computeIfAbsent(message.getInstanceName(), name -> new Instance(name, network)) : null;
+        Instance instance = hasMidRunCrash
+                ? instances.computeIfAbsent(message.getInstanceName(), name -> new Instance(name, network))
+                : null;
         CallSite site = message.site();
-        Scope scope = new Scope(this, site.getService().index(), message.attemptId(), site.getChildren(), instance, crashPoints);
+        Scope scope = new Scope(
+                this, site.getService().index(), message.attemptId(), site.getChildren(), instance, crashPoints);
         site.getEndpoint().handler().start(new RemoteParent(scope, message.attemptId()), 0, 0);
     }
 
@@ -41,11 +44,11 @@ public final class ServiceHost {
     }
 
     /** Records a tombstone for each span that a dead instance left open, after all work has ended. */
- public void recordTombstones() {
- instances.values().forEach(Instance::recordTombstones);
- }
+    public void recordTombstones() {
+        instances.values().forEach(Instance::recordTombstones);
+    }
 
- void registerAttempt(Attempt attempt) {
+    void registerAttempt(Attempt attempt) {
         pendingAttempts.put(attempt.spanId, attempt);
     }
 

@@ -34,7 +34,7 @@ public final class WholeRunWorker implements StrategyWorker {
     private final int maxFaults;
     private final boolean hasSeveralGroups;
     private final List<FaultKind> kinds;
- private final Predicate<Fault> isInScope;
+    private final Predicate<Fault> isInScope;
     private final Map<Fault, Integer> pointIds = new ConcurrentHashMap<>();
     private final Map<ReferenceKey, List<Reference>> referencesByKey = new ConcurrentHashMap<>();
     private int referenceCount = 1;
@@ -43,7 +43,7 @@ public final class WholeRunWorker implements StrategyWorker {
         maxFaults = options.maxFaults();
         hasSeveralGroups = new RequestGroups(options).getGroupCount() > 1;
         kinds = options.filter().kinds();
- isInScope = options.filter().toPredicate();
+        isInScope = options.filter().toPredicate();
     }
 
     @Override

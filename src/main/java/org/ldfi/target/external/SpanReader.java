@@ -10,11 +10,11 @@ import static org.ldfi.target.external.JsonValues.requireField;
 
 import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.core.JsonToken;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** Collects the fields of one span, which may come in any order. */
 final class SpanReader {
@@ -126,7 +126,12 @@ final class SpanReader {
                         requireField(latencyMs, "latency_ms"),
                         input);
             case "deadline" -> new SpanKind.Deadline(requireField(timeoutMs, "timeout_ms"));
-            case "race" -> new SpanKind.Race(requireField(branches, "branches"), requireField(successes, "successes"), requireField(minSuccess, "min_success"), failureResult);
+            case "race" ->
+                new SpanKind.Race(
+                        requireField(branches, "branches"),
+                        requireField(successes, "successes"),
+                        requireField(minSuccess, "min_success"),
+                        failureResult);
             case "counter_add" -> new SpanKind.CounterAdd(requireField(key, "key"));
             case "counter_test" ->
                 new SpanKind.CounterTest(requireField(key, "key"), requireField(atLeast, "at_least"), isFinal);

@@ -115,7 +115,8 @@ final class MeshWriter {
                             "min_success",
                             parallel.minSuccess(),
                             parallel.branches().size())
-                    .putUnlessDefault("race", parallel.isRace(), false).putList("rules", parallel.rules(), MeshWriter::convertRule);
+                    .putUnlessDefault("race", parallel.isRace(), false)
+                    .putList("rules", parallel.rules(), MeshWriter::convertRule);
         } else if (step.action() instanceof Action.Increment increment) {
             writer.put("increment", increment.counter()).put("name", step.name());
         }
@@ -135,7 +136,8 @@ final class MeshWriter {
                 .putUnlessDefault("backoff_ms", call.backoffMs(), 0)
                 .putResults("retry_on", call.retryOn(), Result.FAILURES)
                 .putUnlessDefault("failover", call.failover(), true)
-                .put("replica", call.replica()).put("hedge_delay_ms", call.hedgeDelayMs())
+                .put("replica", call.replica())
+                .put("hedge_delay_ms", call.hedgeDelayMs())
                 .putOptional("retry_budget", call.retryBudget(), limit -> convertLimit(limit, "limit"))
                 .putOptional("circuit_breaker", call.circuitBreaker(), limit -> convertLimit(limit, "threshold"));
     }

@@ -33,7 +33,9 @@ final class StepReader {
             "retry_on",
             "failover",
             "replica",
-            "retry_budget", "circuit_breaker", "hedge_delay_ms");
+            "retry_budget",
+            "circuit_breaker",
+            "hedge_delay_ms");
     private static final List<String> PARALLEL_KEYS = List.of("min_success", "rules", "race");
     private static final String[] ALL_KEYS = Stream.of(ACTION_KEYS, COMMON_KEYS, CALL_KEYS, PARALLEL_KEYS)
             .flatMap(List::stream)
@@ -124,7 +126,8 @@ final class StepReader {
                 node.readOrDefault("failover", YamlNode::asBoolean, true),
                 node.readOptional("replica", value -> value.asInteger(0, replicas - 1)),
                 node.readOptional("retry_budget", value -> readCounterLimit(value, "limit")),
-                node.readOptional("circuit_breaker", value -> readCounterLimit(value, "threshold")), node.readOptional("hedge_delay_ms", StepReader::readNumber));
+                node.readOptional("circuit_breaker", value -> readCounterLimit(value, "threshold")),
+                node.readOptional("hedge_delay_ms", StepReader::readNumber));
     }
 
     private Action.Parallel readParallel(YamlNode node) {
