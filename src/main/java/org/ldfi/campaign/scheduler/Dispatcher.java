@@ -138,7 +138,7 @@ final class Dispatcher {
             queue.virtualTimeUs = Math.max(queue.virtualTimeUs, virtualTimeUs);
             if (chosen == null || queue.virtualTimeUs < chosen.queue.virtualTimeUs) {
                 TaskEntry entry = queue.findNextEntry(next -> isEligible(session, next), session.hasFreeSlot(), nowMs);
-                if (entry != null && fitsWorker(session, entry) && !takesReservedSlot(entry)) {
+                if (entry != null && fitsWorker(session, entry) && !needsReservedSlot(entry)) {
                     chosen = entry;
                 }
             }
@@ -185,7 +185,7 @@ final class Dispatcher {
      * A campaign between two rounds has no task for a moment. If a larger one then filled its slots with long
      * experiments, each of its rounds would wait for those to end; so its recent demand stays reserved, up to its share.
      */
-    private boolean takesReservedSlot(TaskEntry entry) {
+    private boolean needsReservedSlot(TaskEntry entry) {
         CampaignQueue queue = entry.queue;
         if (queuesById.size() == 1 || queue.estimateCostUs(entry.task) < RESERVATION_COST_LIMIT_US) {
             return false;

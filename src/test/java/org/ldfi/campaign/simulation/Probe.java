@@ -1,0 +1,22 @@
+package org.ldfi.campaign.simulation;
+
+/** A rare path that the seeds of the test suite must reach. */
+enum Probe {
+    DUPLICATE_RESULT,
+    DUPLICATE_AFTER_END,
+    DISCARDED_RESULT,
+    FAILED_ATTEMPT,
+    ENTRY_COMMITTED_BY_NEXT_LEADER,
+    ENTRY_OF_EARLIER_TERM,
+    ENTRY_COMMITTED_TWICE,
+    CHUNKED_ENTRY,
+    TWO_LEADERS,
+    SNAPSHOT_RESTORED,
+    WORKER_EVICTED,
+    WORKER_LEFT,
+    VERDICT_WITHHELD,
+    VERDICT_REFUSED_BY_STATE_MACHINE,
+    SOLVER_JOB,
+    NO_BUG_VERDICT,
+    BUGS_FOUND_VERDICT
+}

@@ -1,0 +1,224 @@
+package org.ldfi.campaign.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.StatusRequest;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.campaign.proto.SubmitRequest;
+import org.ldfi.campaign.scheduler.Coordinator;
+import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.campaign.state.Campaign;
+import org.ldfi.mesh.generator.HostileMeshGenerator;
+import org.ldfi.model.TargetException;
+import org.ldfi.solver.SearchOptions;
+
+/**
+ * One seeded run. The seed picks the cluster, the campaigns and the fault rates. After the faults, everything is healed,
+ * and every campaign must end with the oracle's answer.
+ */
+final class RandomScenario {
+    private static final long HEALED_TIMEOUT_MS = 3_600_000;
+
+    final SimulatedCluster cluster;
+
+    private final Simulator simulator;
+    private final Random random;
+    private final List<CompletableFuture<SubmitReply>> submissions = new ArrayList<>();
+    private boolean injecting = true;
+
+    RandomScenario(long seed) {
+        simulator = new Simulator(seed);
+        random = simulator.random;
+        int workerCount = 1 + random.nextInt(6);
+        cluster = new SimulatedCluster(
+                simulator,
+                simulator.drawElement(List.of(1, 3, 3, 3, 5)),
+                CoordinatorOptions.DEFAULT.withMinWorkers(1 + random.nextInt(workerCount)));
+        int maxTaskMs = simulator.drawElement(List.of(3, 30, 300, 1_000));
+        for (int index = 0; index < workerCount; index++) {
+            cluster.addWorker(1 + random.nextInt(3)).taskTimeMs =
+                    () -> random.nextInt(injecting && simulator.drawBoolean(0.01) ? 30_000 : maxTaskMs);
+        }
+        cluster.network.lossProbability = drawRate(0.1);
+        cluster.network.duplicationProbability = drawRate(0.2);
+        cluster.network.longDelayProbability = drawRate(0.05);
+        cluster.consensus.appendFaultProbability = drawRate(0.1);
+        cluster.consensus.reportsBlockers = simulator.drawBoolean(0.5);
+    }
+
+    void run() {
+        int faultPhaseMs = 10_000 + random.nextInt(90_000);
+        int campaignCount = 1 + random.nextInt(3);
+        for (int index = 0; index < campaignCount; index++) {
+            SubmitRequest request = createSubmission("campaign-" + index);
+            simulator.schedule(random.nextInt(faultPhaseMs / 2), () -> submitCampaign(request));
+        }
+        scheduleFault(simulator.drawElement(List.of(500, 2_000, 8_000)));
+        simulator.runFor(faultPhaseMs);
+        healCluster();
+        simulator.runUntil(
+                () -> submissions.stream().allMatch(CompletableFuture::isDone)
+                        && cluster.checker.getState().getRunningCampaigns().isEmpty(),
+                HEALED_TIMEOUT_MS);
+        // Late copies arrive, and the followers catch up.
+        simulator.runFor(5_000);
+        cluster.checker.checkFinalState();
+        assertThat(cluster.checker.getState().getCampaigns()).hasSize(campaignCount);
+        for (CompletableFuture<SubmitReply> submission : submissions) {
+            CampaignSummary summary =
+                    cluster.getStatus(submission.join().getCampaignId()).getSummary();
+            assertThat(summary.getStopReason()).as(summary.getStopMessage()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+        }
+    }
+
+    private double drawRate(double maxRate) {
+        return simulator.drawBoolean(0.3) ? 0 : maxRate * random.nextDouble() * random.nextDouble();
+    }
+
+    private SubmitRequest createSubmission(String name) {
+        CampaignDefinition.Builder definition = cluster.defineCampaign(
+                        name,
+                        HostileMeshGenerator.generate(random.nextInt(1_000_000)),
+                        simulator.drawElement(List.of(1, 2, 2)),
+                        simulator.drawBoolean(0.7) ? SearchOptions.Mode.GUARDED : SearchOptions.Mode.WHOLE_RUN)
+                .setExperimentDelayMs(simulator.drawElement(List.of(0, 0, 100, 700)));
+        if (simulator.drawBoolean(0.03)) {
+            definition.putLabels("padding", "x".repeat(2_500_000));
+        }
+        SimulatedTarget target = cluster.getTarget(name);
+        double failureProbability = drawRate(0.2);
+        target.behaviour = (run, evidence) -> {
+            if (injecting && simulator.drawBoolean(failureProbability)) {
+                // A third failure of one experiment would rightly be a result that the oracle does not have.
+                throw target.findRuns(run.experiment()).size() <= 2 && simulator.drawBoolean(0.5)
+                        ? new TargetException("the target exited")
+                        : TargetException.ofInfrastructure("the target did not start");
+            }
+            return evidence;
+        };
+        return SubmitRequest.newBuilder().setDefinition(definition).build();
+    }
+
+    private void submitCampaign(SubmitRequest request) {
+        CompletableFuture<SubmitReply> submission =
+                cluster.client.callUntilAnswered(coordinator -> coordinator.submit(request));
+        submissions.add(submission);
+        Futures.observe(submission, (reply, failure) -> scheduleStatus(reply.getCampaignId()));
+    }
+
+    /** Asks any coordinator, so that deposed leaders are asked too. */
+    private void scheduleStatus(long campaignId) {
+        simulator.schedule(random.nextInt(1_000), () -> {
+            Campaign campaign = cluster.getCampaign(campaignId);
+            long experimentCount = campaign.getStatus(0).getSummary().getExperimentCount();
+            StatusRequest request = StatusRequest.newBuilder()
+                    .setCampaignId(campaignId)
+                    .setWaitMs(random.nextInt(2) * 300L)
+                    .build();
+            SimulatedCoordinator node = simulator.drawElement(cluster.consensus.nodes);
+            Coordinator coordinator = node.getCoordinator();
+            Futures.observe(
+                    cluster.network.call(
+                            cluster.clientProcess, node.getProcess(), () -> coordinator.getStatus(request)),
+                    (status, failure) -> {
+                        if (failure == null) {
+                            cluster.checker.onStatus(status, experimentCount);
+                        }
+                    });
+            if (campaign.isRunning()) {
+                scheduleStatus(campaignId);
+            }
+        });
+    }
+
+    private void scheduleFault(int meanGapMs) {
+        simulator.schedule(random.nextInt(2 * meanGapMs), () -> {
+            if (injecting) {
+                injectFault();
+                scheduleFault(meanGapMs);
+            }
+        });
+    }
+
+    private void injectFault() {
+        SimulatedCoordinator leader = cluster.consensus.getLeader();
+        SimulatedCoordinator node =
+                leader != null && simulator.drawBoolean(0.5) ? leader : simulator.drawElement(cluster.consensus.nodes);
+        SimulatedWorker worker = simulator.drawElement(cluster.workers);
+        int durationMs = random.nextInt(simulator.drawBoolean(0.3) ? 20_000 : 3_000);
+        switch (random.nextInt(10)) {
+            case 0 -> killProcess(node.getProcess(), durationMs);
+            case 1 -> killProcess(worker.getProcess(), durationMs);
+            case 2 -> node.getProcess().pause(durationMs);
+            case 3 -> worker.getProcess().pause(durationMs);
+            case 4 -> partitionNetwork(durationMs);
+            case 5 -> cluster.consensus.electLeader();
+            case 6 -> {
+                worker.shutdown();
+                simulator.schedule(durationMs + 3_000, this::restartProcesses);
+            }
+            case 7 -> {
+                if (simulator.drawBoolean(0.2)) {
+                    cluster.getProcesses().forEach(process -> killProcess(process, durationMs));
+                }
+            }
+            default -> {
+                if (node.getProcess().isRunning()) {
+                    node.saveSnapshot();
+                }
+            }
+        }
+    }
+
+    private void killProcess(SimulatedProcess process, int durationMs) {
+        process.kill();
+        simulator.schedule(durationMs, this::restartProcesses);
+    }
+
+    private void partitionNetwork(int durationMs) {
+        Map<Boolean, List<SimulatedProcess>> sides = cluster.getProcesses().stream()
+                .collect(Collectors.partitioningBy(process -> simulator.drawBoolean(0.3)));
+        boolean isOneWay = simulator.drawBoolean(0.3);
+        for (SimulatedProcess first : sides.get(true)) {
+            for (SimulatedProcess second : sides.get(false)) {
+                cluster.network.cutLink(first.host, second.host);
+                if (!isOneWay) {
+                    cluster.network.cutLink(second.host, first.host);
+                }
+            }
+        }
+        simulator.schedule(durationMs, cluster.network::healLinks);
+    }
+
+    private void restartProcesses() {
+        cluster.consensus.nodes.stream()
+                .filter(node -> !node.getProcess().isAlive())
+                .forEach(SimulatedCoordinator::restart);
+        cluster.workers.stream()
+                .filter(worker -> !worker.getProcess().isAlive())
+                .forEach(SimulatedWorker::restart);
+    }
+
+    private void healCluster() {
+        injecting = false;
+        cluster.network.lossProbability = 0;
+        cluster.network.duplicationProbability = 0;
+        cluster.network.longDelayProbability = 0;
+        cluster.consensus.appendFaultProbability = 0;
+        cluster.network.healLinks();
+        cluster.getProcesses().forEach(process -> process.pause(0));
+        restartProcesses();
+        // A worker that is still shutting down exits within its timeout.
+        simulator.schedule(4_000, this::restartProcesses);
+    }
+}

@@ -1,0 +1,76 @@
+package org.ldfi.campaign.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.ldfi.campaign.TargetProvider;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Request;
+import org.ldfi.model.TargetException;
+import org.ldfi.oracle.ExhaustiveSearch;
+
+/** An emulated mesh that records its runs, can misbehave, and knows the oracle's answer. */
+final class SimulatedTarget {
+    final List<Request> requests;
+    final List<Run> runs = new ArrayList<>();
+    Behaviour behaviour = (run, evidence) -> evidence;
+
+    private final Emulator emulator;
+    private final Map<List<Integer>, List<FaultSet>> oracleAnswers = new HashMap<>();
+
+    /** One call of the target. */
+    record Run(Experiment experiment, String host, boolean isFresh) {}
+
+    /** Replaces the emulator's answer. */
+    @FunctionalInterface
+    interface Behaviour {
+        Evidence answer(Run run, Evidence evidence) throws TargetException;
+    }
+
+    SimulatedTarget(Mesh mesh) {
+        emulator = new Emulator(mesh);
+        requests = mesh.requests();
+    }
+
+    TargetProvider.Factory createFactory(String host) {
+        return () -> {
+            AtomicBoolean isFresh = new AtomicBoolean(true);
+            return experiment -> {
+                Run run = new Run(experiment, host, isFresh.getAndSet(false));
+                runs.add(run);
+                return behaviour.answer(run, emulator.run(experiment));
+            };
+        };
+    }
+
+    List<Run> findRuns(Experiment experiment) {
+        return runs.stream().filter(run -> run.experiment().equals(experiment)).toList();
+    }
+
+    Judgement replayExperiment(Experiment experiment) {
+        try {
+            return EvidenceChecker.checkEvidence(experiment, emulator.run(experiment))
+                    .judgement();
+        } catch (TargetException exception) {
+            throw new AssertionError(exception);
+        }
+    }
+
+    List<FaultSet> findMinimalFailingSets(int requestIndex, int maxFaults) {
+        return oracleAnswers.computeIfAbsent(
+                List.of(requestIndex, maxFaults),
+                key -> new ExhaustiveSearch(
+                                () -> emulator, EvidenceChecker::judgeRun, FaultFilter.DEFAULT, maxFaults, maxFaults, 1)
+                        .findFailingSets(1, requests.get(requestIndex))
+                        .failingSets());
+    }
+}

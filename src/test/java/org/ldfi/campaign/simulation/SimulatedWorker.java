@@ -1,0 +1,101 @@
+package org.ldfi.campaign.simulation;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.WorkerService;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.LeaveReply;
+import org.ldfi.campaign.proto.LeaveRequest;
+import org.ldfi.campaign.proto.PollReply;
+import org.ldfi.campaign.proto.PollRequest;
+import org.ldfi.campaign.proto.ReportReply;
+import org.ldfi.campaign.proto.ReportRequest;
+import org.ldfi.campaign.worker.Worker;
+import org.ldfi.campaign.worker.WorkerOptions;
+
+/** The real {@link Worker} on a simulated process, with its calls passed to the checker. */
+final class SimulatedWorker {
+    final String host;
+    /** How long each task or merge takes. */
+    LongSupplier taskTimeMs = () -> 1;
+
+    private final SimulatedCluster cluster;
+    private final int slotCount;
+    private SimulatedProcess process;
+    private Worker worker;
+
+    SimulatedWorker(SimulatedCluster cluster, String host, int slotCount) {
+        this.cluster = cluster;
+        this.host = host;
+        this.slotCount = slotCount;
+        start();
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    CompletableFuture<Void> getTermination() {
+        return worker.getTermination();
+    }
+
+    void restart() {
+        process.kill();
+        start();
+    }
+
+    void shutdown() {
+        SimulatedProcess stopping = process;
+        Futures.observe(worker.shutdown(), (value, failure) -> stopping.kill());
+    }
+
+    private void start() {
+        SimulatedProcess started = new SimulatedProcess(cluster.simulator, host);
+        process = started;
+        worker = new Worker(
+                new WorkerOptions(host, slotCount, Map.of()),
+                new CheckedService(new Connection(cluster.consensus, started)),
+                target -> cluster.getTarget(target.getName()).createFactory(host),
+                started,
+                action -> started.schedule(taskTimeMs.getAsLong(), action));
+        worker.start();
+    }
+
+    private final class CheckedService implements WorkerService {
+        private final Connection connection;
+
+        CheckedService(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public CompletableFuture<PollReply> poll(PollRequest request) {
+            return connection.call(coordinator -> coordinator.poll(request).thenApply(reply -> {
+                cluster.checker.onPollReply(reply);
+                return reply;
+            }));
+        }
+
+        @Override
+        public CompletableFuture<ReportReply> report(ReportRequest request) {
+            // The checker sees each acknowledgement when it is sent, even if it is then lost.
+            return connection.call(coordinator -> coordinator.report(request).thenApply(reply -> {
+                cluster.checker.onAcknowledged(request, reply);
+                return reply;
+            }));
+        }
+
+        @Override
+        public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
+            return connection.call(coordinator -> coordinator.getDefinition(request));
+        }
+
+        @Override
+        public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
+            return connection.call(coordinator -> coordinator.leave(request));
+        }
+    }
+}
