@@ -12,5 +12,12 @@ import picocli.CommandLine.Command;
             DownCommand.class,
             ClusterInitCommand.class,
             RegisterTargetCommand.class,
+            MembershipCommand.Retire.class,
+            MembershipCommand.SetMinWorkers.class,
+            ReplaceCommand.class,
+            RecoverCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            CertificatesCommand.class,
         })
 public final class ClusterCommand {}

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.config.ClusterConfig;
@@ -51,6 +53,7 @@ abstract class NodeCommand extends DirectoryCommand {
         System.getProperties().putIfAbsent(prefix + "showShortLogName", "true");
         System.getProperties().putIfAbsent(prefix + "log.org.ldfi", "info");
         System.getProperties().putIfAbsent(prefix + "log.org.apache.ratis", "warn");
+        Logger.getLogger("").setLevel(Level.WARNING);
     }
 
     private static void stopAndAwait(CountDownLatch stop, CountDownLatch stopped) {

@@ -44,6 +44,10 @@ final class SizeOptions {
             description = "The least growth of the log between two snapshots. Default: 67108864.")
     private @Nullable Long snapshotThresholdBytes;
 
+    boolean hasMinWorkers() {
+        return minWorkers != null;
+    }
+
     ClusterConfig createConfig() {
         int count =
                 Objects.requireNonNullElse(coordinatorCount, hosts == null ? DEFAULT_COORDINATOR_COUNT : hosts.size());

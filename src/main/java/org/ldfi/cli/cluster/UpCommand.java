@@ -1,24 +1,15 @@
 package org.ldfi.cli.cluster;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.ldfi.campaign.proto.MembershipRequest;
-import org.ldfi.cli.ExitCode;
-import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
-import org.ldfi.cluster.launch.ClusterReport;
-import org.ldfi.cluster.launch.JvmSizing;
-import org.ldfi.cluster.launch.Launcher;
 import org.ldfi.cluster.launch.Shutdown;
-import org.ldfi.cluster.rpc.Rpc;
-import org.ldfi.cluster.tls.Role;
 import org.ldfi.model.InputException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
         name = "up",
@@ -28,68 +19,44 @@ final class UpCommand extends DirectoryCommand {
     @Mixin
     private SizeOptions size;
 
-    @Option(names = "--timeout", paramLabel = "D", description = "How long to wait for the nodes. Default: 3m.")
-    private Duration timeout = Duration.ofMinutes(3);
-
-    @Option(
-            names = "--history",
-            description = "Make each started worker append its history to logs/NAME.history.jsonl.")
-    private boolean hasHistory;
-
-    @Option(names = "--coordinator-jvm-option", paramLabel = "OPTION", description = "Repeatable, such as -Xmx16g.")
-    private List<String> coordinatorJvmOptions = new ArrayList<>();
-
-    @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "Repeatable, such as -Xmx2g.")
-    private List<String> workerJvmOptions = new ArrayList<>();
+    @Mixin
+    private LaunchOptions launch;
 
     @Override
     int run(ClusterDirectory directory) throws IOException, InterruptedException {
-        ClusterConfig previous = directory.hasConfig() ? directory.readConfig() : null;
-        ClusterConfig config = previous == null ? size.createConfig() : size.updateConfig(previous);
-        JvmSizing sizing = JvmSizing.fit(
-                JvmSizing.getMachineMemoryMib(),
-                Launcher.listLocalCoordinators(config).size(),
-                config.workerCount(),
-                config.workerSlots());
-        if (previous == null) {
-            directory.create(config);
-        } else if (!config.equals(previous)) {
-            directory.writeConfig(config);
-            stopChangedWorkers(directory, previous, config);
-        }
-        Launcher launcher = new Launcher(
-                directory, new Launcher.Options(sizing, coordinatorJvmOptions, workerJvmOptions, hasHistory));
-        getErr().println("Started " + launcher.startMissingNodes() + " nodes; their logs are in "
-                + directory.getLogDirectory());
-        try (RemoteCluster cluster = RemoteCluster.connect(directory, Role.COORDINATOR)) {
-            if (previous != null && previous.minWorkers() != config.minWorkers()) {
-                launcher.awaitNodes(cluster.getChannels(), timeout, false);
-                Rpc.await(cluster.getClient()
-                        .changeMembership(MembershipRequest.newBuilder()
-                                .setSetMinWorkers(config.minWorkers())
-                                .build()));
-            }
-            ClusterReport report = launcher.awaitNodes(cluster.getChannels(), timeout, true);
-            ReportText.printSummary(report, getOut());
-            if (!launcher.isReady(report, true)) {
-                getErr().println("ldfi: the cluster is not ready after --timeout; its nodes keep running");
-                return ExitCode.INCOMPLETE;
-            }
-            return ExitCode.OK;
+        return directory.hasConfig() ? restartCluster(directory) : createCluster(directory);
+    }
+
+    private int createCluster(ClusterDirectory directory) throws IOException, InterruptedException {
+        ClusterConfig config = size.createConfig();
+        LaunchOptions.fitMachine(config);
+        directory.create(config);
+        try {
+            return launch.startAndAwait(directory, config, getOut(), getErr());
         } catch (InputException e) {
-            if (previous == null) {
-                Shutdown.stopAll(directory);
-            }
+            Shutdown.stopAll(directory);
             throw e;
         }
     }
 
-    private static void stopChangedWorkers(ClusterDirectory directory, ClusterConfig previous, ClusterConfig config)
-            throws IOException, InterruptedException {
-        List<String> names = new ArrayList<>(previous.listWorkerNames());
-        if (config.workerSlots() == previous.workerSlots()) {
-            names.removeAll(config.listWorkerNames());
+    private int restartCluster(ClusterDirectory directory) throws IOException, InterruptedException {
+        ClusterConfig previous = directory.readConfig();
+        ClusterConfig config = size.updateConfig(previous);
+        LaunchOptions.fitMachine(config);
+        if (!config.equals(previous)) {
+            directory.writeConfig(config);
+            List<String> changedNames = new ArrayList<>(previous.listWorkerNames());
+            if (config.workerSlots() == previous.workerSlots()) {
+                changedNames.removeAll(config.listWorkerNames());
+            }
+            Shutdown.stop(directory, changedNames::contains);
         }
-        Shutdown.stop(directory, names::contains);
+        if (!size.hasMinWorkers() && config.minWorkers() == previous.minWorkers()) {
+            return launch.startAndAwait(directory, config, getOut(), getErr());
+        }
+        MembershipRequest change = MembershipRequest.newBuilder()
+                .setSetMinWorkers(config.minWorkers())
+                .build();
+        return launch.startAndAwait(directory, config, getOut(), getErr(), change);
     }
 }

@@ -93,8 +93,8 @@ public final class Launcher {
         return new PidFile(directory, name).findPid().isPresent();
     }
 
-    /** Returns the first report in which every worker of the directory has joined and a leader answers. */
-    public ClusterReport awaitNodes(CoordinatorChannels channels, Duration timeout, boolean mustBeHealthy)
+    /** Returns the first report that {@link #isReady} accepts, or the last one before {@code timeout}. */
+    public ClusterReport awaitReady(CoordinatorChannels channels, Duration timeout)
             throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
@@ -106,16 +106,16 @@ public final class Launcher {
                             name + " exited; " + directory.getLogFile(name) + " ends with:\n" + readLogTail(name));
                 }
             }
-            if (isReady(report, mustBeHealthy) || System.nanoTime() > deadlineNanos) {
+            if (isReady(report) || System.nanoTime() > deadlineNanos) {
                 return report;
             }
             Thread.sleep(POLL_INTERVAL_MS);
         }
     }
 
-    public boolean isReady(ClusterReport report, boolean mustBeHealthy) {
+    public boolean isReady(ClusterReport report) {
         List<String> workerNames = config.listWorkerNames();
-        return (mustBeHealthy ? report.isHealthy() : report.term() != null)
+        return report.isHealthy()
                 && report.nodes().stream()
                         .filter(node -> workerNames.contains(node.name()))
                         .allMatch(node ->

@@ -1,14 +1,12 @@
 package org.ldfi.cluster.node;
 
 import io.grpc.Server;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.cluster.client.CoordinatorChannels;
@@ -16,7 +14,6 @@ import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.CoordinatorAddress;
 import org.ldfi.cluster.proto.NodeState;
-import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.raft.Blockers;
 import org.ldfi.cluster.raft.Member;
 import org.ldfi.cluster.rpc.Transport;
@@ -54,7 +51,7 @@ public record CoordinatorNode(
             Lifecycle lifecycle = new Lifecycle(member);
             Server server = startServer(member, lifecycle, metrics.getRegistry());
             try {
-                registerGauges(lifecycle, metrics.getRegistry());
+                new CoordinatorGauges(lifecycle, metrics.getRegistry()).registerAll();
                 metrics.start(() -> {
                     // A coordinator is healthy without its peers, so that a supervisor does not restart it for them.
                     NodeState state = lifecycle.getState().toBuilder()
@@ -86,26 +83,6 @@ public record CoordinatorNode(
                     .start();
         } catch (IOException e) {
             throw new InputException("cannot listen on " + address + ": " + e.getCause(), e);
-        }
-    }
-
-    private static void registerGauges(Lifecycle lifecycle, MeterRegistry registry) {
-        record Definition(String name, String description, ToDoubleFunction<NodeState> value) {}
-        for (Definition gauge : List.of(
-                new Definition(
-                        "active",
-                        "1 once the coordinator has rejoined",
-                        state -> state.getPhase() == Phase.PHASE_ACTIVE ? 1 : 0),
-                new Definition("leader", "1 on the leader", state -> state.getLeader() ? 1 : 0),
-                new Definition("term", "The Raft term; it grows with each election", state -> (double) state.getTerm()),
-                new Definition("commit.index", "The last committed entry", state -> (double) state.getCommitIndex()),
-                new Definition(
-                        "unreachable.peers", "Coordinators that do not answer", NodeState::getUnreachablePeersCount))) {
-            Gauge.builder(
-                            "ldfi.coordinator." + gauge.name(),
-                            () -> gauge.value().applyAsDouble(lifecycle.getState()))
-                    .description(gauge.description())
-                    .register(registry);
         }
     }
 }

@@ -115,14 +115,21 @@ public final class LogStore implements Closeable {
             files.writeTerm(Math.max(last.getTerm(), readTermOrZero()), "");
             writeHeader(incoming, epoch);
             SyncedFiles.syncTree(incoming);
-            if (isPreviousKept && Files.exists(logDirectory)) {
-                SyncedFiles.move(logDirectory, dataDirectory.resolve("superseded-" + System.currentTimeMillis()));
+            if (isPreviousKept) {
+                supersede();
             }
             SyncedFiles.move(incoming, readyDirectory);
             completeReplacement();
             return new Content(epoch, last.getTerm(), last);
         } finally {
             SyncedFiles.deleteTree(incoming);
+        }
+    }
+
+    /** Renames the log to {@code superseded-TIME/}, which leaves the disk empty. */
+    public void supersede() throws IOException {
+        if (Files.exists(logDirectory)) {
+            SyncedFiles.move(logDirectory, dataDirectory.resolve("superseded-" + System.currentTimeMillis()));
         }
     }
 

@@ -1,0 +1,69 @@
+package org.ldfi.cli.cluster;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cluster.client.CoordinatorChannels;
+import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.launch.Addresses;
+import org.ldfi.cluster.launch.Launcher;
+import org.ldfi.cluster.launch.Recovery;
+import org.ldfi.cluster.launch.Shutdown;
+import org.ldfi.cluster.store.LogStore;
+import org.ldfi.cluster.tls.Role;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "replace",
+        description = "Replace a coordinator by one with an empty disk, optionally at another address.")
+final class ReplaceCommand extends DirectoryCommand {
+    @Parameters(paramLabel = "NAME", description = "The coordinator, such as coordinator-1.")
+    private String name;
+
+    @Option(names = "--host", paramLabel = "HOST[:PORT]", description = "The new address. Default: the present one.")
+    private @Nullable String host;
+
+    @Mixin
+    private LaunchOptions launch;
+
+    @Override
+    int run(ClusterDirectory directory) throws IOException, InterruptedException {
+        ClusterConfig previous = directory.readConfig();
+        CoordinatorAddress previousAddress = previous.getCoordinator(name);
+        ClusterConfig config = previous.withCoordinator(host == null ? previousAddress : Addresses.parse(name, host));
+        try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.COORDINATOR)) {
+            Recovery.checkReplaceable(previous, channels, name);
+        }
+        getOut().println("A majority of the coordinators hold the log without " + name + ", so nothing is lost.");
+        boolean isMoved = !config.equals(previous);
+        if (isMoved) {
+            directory.writeConfig(config);
+        }
+        if (Launcher.listLocalCoordinators(config).size()
+                < config.coordinators().size()) {
+            printSteps(config.getCoordinator(name), isMoved);
+            return ExitCode.OK;
+        }
+        // Every node reads the addresses when it starts.
+        Shutdown.stop(directory, nodeName -> isMoved || nodeName.equals(name));
+        try (LogStore store = new LogStore(directory.getDataDirectory(name), config)) {
+            store.supersede();
+        }
+        return launch.startAndAwait(directory, config, getOut(), getErr());
+    }
+
+    private void printSteps(CoordinatorAddress address, boolean isMoved) {
+        if (isMoved) {
+            getOut().println(
+                            "Copy cluster.json to every machine, and restart the other coordinators, then the workers.");
+        }
+        getOut().printf(
+                        "On %s, with an empty data directory, run: ldfi coordinator --dir DIR --name %s%n",
+                        address.host(), name);
+    }
+}

@@ -1,0 +1,50 @@
+package org.ldfi.cluster.node;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.ldfi.campaign.proto.ClusterStatus;
+import org.ldfi.campaign.proto.ClusterStatusRequest;
+import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.Phase;
+
+/** The gauges of a coordinator, which are computed when they are scraped. */
+record CoordinatorGauges(Lifecycle lifecycle, MeterRegistry registry) {
+    private static final long STATUS_TIMEOUT_MS = 1000;
+
+    void registerAll() {
+        addNodeGauge("active", "1 after the rejoin check", state -> state.getPhase() == Phase.PHASE_ACTIVE ? 1 : 0);
+        addNodeGauge("leader", "1 on the leader", state -> state.getLeader() ? 1 : 0);
+        addNodeGauge("term", "The Raft term", NodeState::getTerm);
+        addNodeGauge("commit.index", "The last committed entry", NodeState::getCommitIndex);
+        addNodeGauge("unreachable.peers", "Coordinators that do not answer", NodeState::getUnreachablePeersCount);
+        addClusterGauge("degraded", "1 while verdicts are withheld", status -> Math.min(1, status.getBlockersCount()));
+        addClusterGauge("live.workers", "Live worker processes", ClusterStatus::getLiveWorkerCount);
+        addClusterGauge("running.campaigns", "Campaigns that have not ended", ClusterStatus::getRunningCampaignCount);
+    }
+
+    private void addNodeGauge(String name, String description, ToLongFunction<NodeState> value) {
+        Gauge.builder("ldfi.coordinator." + name, () -> value.applyAsLong(lifecycle.getState()))
+                .description(description)
+                .register(registry);
+    }
+
+    private void addClusterGauge(String name, String description, ToLongFunction<ClusterStatus> value) {
+        Gauge.builder("ldfi.cluster." + name, () -> readClusterValue(value))
+                .description(description + "; NaN except on the leader")
+                .register(registry);
+    }
+
+    private double readClusterValue(ToLongFunction<ClusterStatus> value) {
+        return lifecycle
+                .findActive()
+                .map(active -> active.coordinator()
+                        .getClusterStatus(ClusterStatusRequest.getDefaultInstance())
+                        .thenApply(status -> (double) value.applyAsLong(status))
+                        .orTimeout(STATUS_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                        .exceptionally(failure -> Double.NaN)
+                        .join())
+                .orElse(Double.NaN);
+    }
+}
