@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.Definitions;
+import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
@@ -27,11 +28,10 @@ import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.SearchOptions;
-import org.ldfi.target.meshfile.MeshFile;
 
 @Timeout(120)
 class EmbeddedClusterTest {
-    private static final Mesh MESH = MeshFile.read(Path.of("examples/example.yaml"));
+    private static final Mesh MESH = Meshes.EXAMPLE;
     private static final TargetProvider PROVIDER = target -> () -> new Emulator(MESH);
 
     @TempDir

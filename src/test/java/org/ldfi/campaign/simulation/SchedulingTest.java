@@ -1,0 +1,116 @@
+package org.ldfi.campaign.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.solver.SearchOptions;
+
+/** Times here are virtual, so they test the scheduling policy and not the machine. */
+class SchedulingTest {
+    private static final long DELAY_MS = 36_000;
+    private static final int WORKER_COUNT = 20;
+    /** The fault-free run, the single faults, and the confirmations. */
+    private static final int ROUND_COUNT = 3;
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(WORKER_COUNT, CoordinatorOptions.DEFAULT);
+
+    @Test
+    void dependentRoundsFollowEachOtherWithinMilliseconds() {
+        CampaignSummary summary = cluster.awaitEnd(submitFanOut("small", 4), 200_000);
+
+        assertThat(summary.getElapsedMs()).isBetween(ROUND_COUNT * DELAY_MS, ROUND_COUNT * (DELAY_MS + 50));
+        assertThat(summary.getDuplicateResultCount()).isZero();
+    }
+
+    @Test
+    void aNewLeaderAdoptsTheLeasesThatWorkersStillHold() {
+        long id = submitFanOut("small", 4);
+        cluster.simulator.runFor(DELAY_MS + 20_000);
+        SimulatedCoordinator leader = cluster.getLeader();
+        int runCount = cluster.getTarget("small").runs.size();
+
+        leader.getProcess().kill();
+        cluster.simulator.runFor(10_000);
+        leader.restart();
+
+        assertThat(cluster.getTarget("small").runs).hasSize(runCount);
+        assertThat(cluster.awaitEnd(id, 100_000).getElapsedMs()).isLessThan(ROUND_COUNT * (DELAY_MS + 50));
+    }
+
+    @Test
+    void theLeaseOfAKilledWorkerIsReissuedWithinTheSilenceTimeout() {
+        submitFanOut("small", 4);
+        List<SimulatedTarget.Run> runs = cluster.getTarget("small").runs;
+        cluster.simulator.runUntil(() -> runs.size() == 1, 1_000);
+
+        findWorker(runs.get(0).host()).getProcess().kill();
+
+        cluster.simulator.runUntil(
+                () -> runs.size() == 2,
+                cluster.options.heartbeatIntervalMs() + cluster.options.silenceTimeoutMs() + 200);
+    }
+
+    @Test
+    void aTaskThatHangsOnALiveWorkerIsCopiedToAnIdleOne() {
+        cluster.workers.get(0).taskTimeMs = () -> 10_000_000;
+        CampaignDefinition.Builder definition =
+                cluster.defineCampaign("quick", Meshes.createFanOut(20), 1, SearchOptions.Mode.WHOLE_RUN);
+
+        CampaignSummary summary = cluster.awaitEnd(cluster.submit(definition), 3_000);
+
+        assertThat(summary.getElapsedMs()).isGreaterThan(1_000);
+        assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+    }
+
+    @Test
+    void aSmallCampaignWaitsForALargeOneOnlyInItsFirstRound() {
+        submitFanOut("large", 200);
+        cluster.simulator.runFor(DELAY_MS + 1_000);
+
+        CampaignSummary summary = cluster.awaitEnd(submitFanOut("small", 2), 500_000);
+
+        assertThat(summary.getElapsedMs()).isLessThan((ROUND_COUNT + 1) * DELAY_MS);
+    }
+
+    @Test
+    void campaignsShareWorkerTimeEquallyWhateverTheirExperimentsCost() {
+        long slowId = cluster.submit(defineFanOut("slow", 30, 2).setExperimentDelayMs(2_000));
+        long quickId = cluster.submit(defineFanOut("quick", 30, 2).setExperimentDelayMs(200));
+
+        cluster.simulator.runFor(60_000);
+
+        long slowTimeMs = cluster.getStatus(slowId).getSummary().getExperimentTimeMs();
+        long quickTimeMs = cluster.getStatus(quickId).getSummary().getExperimentTimeMs();
+        assertThat((double) slowTimeMs / quickTimeMs).isBetween(0.8, 1.25);
+        assertThat(slowTimeMs + quickTimeMs).isGreaterThan(WORKER_COUNT * 60_000 * 8 / 10);
+    }
+
+    @Test
+    void cheapExperimentsAreLeasedAndCommittedInBatches() {
+        CampaignSummary summary = cluster.awaitEnd(cluster.submit(defineFanOut("cheap", 30, 2)), 2_000);
+
+        assertThat(summary.getExperimentCount()).isGreaterThan(4_000);
+        assertThat(cluster.consensus.committed.size()).isLessThan((int) summary.getExperimentCount() / 20);
+    }
+
+    private long submitFanOut(String name, int callCount) {
+        return cluster.submit(defineFanOut(name, callCount, 1).setExperimentDelayMs(DELAY_MS));
+    }
+
+    private CampaignDefinition.Builder defineFanOut(String name, int callCount, int maxFaults) {
+        return cluster.defineCampaign(name, Meshes.createFanOut(callCount), maxFaults, SearchOptions.Mode.WHOLE_RUN);
+    }
+
+    private SimulatedWorker findWorker(String host) {
+        return cluster.workers.stream()
+                .filter(worker -> worker.host.equals(host))
+                .findFirst()
+                .orElseThrow();
+    }
+}

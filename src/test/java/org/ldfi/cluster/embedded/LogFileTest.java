@@ -1,0 +1,91 @@
+package org.ldfi.cluster.embedded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.model.InputException;
+
+class LogFileTest {
+    private static final List<String> PAYLOADS = List.of("first", "second record", "third and last record");
+    private static final int HEADER_BYTES = 12;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aFileCutAtAnyByteKeepsItsWholeRecordsAndAcceptsNewOnes() throws IOException {
+        byte[] bytes = writeLog();
+        int previousCount = 0;
+        for (int length = 0; length <= bytes.length; length++) {
+            Files.write(getPath(), Arrays.copyOf(bytes, length));
+            List<String> recovered = new ArrayList<>();
+            try (LogFile file = LogFile.open(getPath(), payload -> recovered.add(payload.toStringUtf8()))) {
+                file.append(ByteString.copyFromUtf8("new"));
+            }
+
+            assertThat(recovered).isEqualTo(PAYLOADS.subList(0, recovered.size()));
+            assertThat(recovered.size()).isGreaterThanOrEqualTo(previousCount);
+            previousCount = recovered.size();
+            recovered.add("new");
+            assertThat(readLog()).isEqualTo(recovered);
+        }
+        assertThat(previousCount).isEqualTo(PAYLOADS.size());
+    }
+
+    @Test
+    void aLastRecordWithUnwrittenBytesIsDroppedAfterACrash() throws IOException {
+        byte[] bytes = writeLog();
+        int endOffset = bytes.length - HEADER_BYTES;
+        int startOffset = endOffset - PAYLOADS.get(2).length() - HEADER_BYTES;
+        for (int offset = startOffset; offset + 8 <= endOffset; offset++) {
+            byte[] torn = Arrays.copyOf(bytes, endOffset);
+            Arrays.fill(torn, offset, offset + 8, (byte) 0);
+            Files.write(getPath(), torn);
+
+            assertThat(readLog()).isEqualTo(PAYLOADS.subList(0, 2));
+        }
+    }
+
+    @Test
+    void aChangedByteInAnyRecordIsReportedAndTheFileIsLeftUnchanged() throws IOException {
+        byte[] bytes = writeLog();
+        for (int offset = 0; offset < bytes.length - HEADER_BYTES; offset++) {
+            byte[] corrupt = bytes.clone();
+            corrupt[offset] ^= 0x10;
+            Files.write(getPath(), corrupt);
+
+            assertThatThrownBy(this::readLog)
+                    .isInstanceOf(InputException.class)
+                    .hasMessageContaining(getPath().toString());
+            assertThat(getPath()).hasBinaryContent(corrupt);
+        }
+    }
+
+    private Path getPath() {
+        return directory.resolve("log");
+    }
+
+    private byte[] writeLog() throws IOException {
+        try (LogFile file = LogFile.open(getPath(), payload -> {})) {
+            for (String payload : PAYLOADS) {
+                file.append(ByteString.copyFromUtf8(payload));
+            }
+        }
+        return Files.readAllBytes(getPath());
+    }
+
+    private List<String> readLog() throws IOException {
+        List<String> payloads = new ArrayList<>();
+        LogFile.open(getPath(), payload -> payloads.add(payload.toStringUtf8())).close();
+        return payloads;
+    }
+}
