@@ -59,7 +59,7 @@ abstract class NodeCommand extends DirectoryCommand {
     private static void stopAndAwait(CountDownLatch stop, CountDownLatch stopped) {
         stop.countDown();
         try {
-            var unused = stopped.await(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
+            stopped.await(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -52,7 +52,7 @@ final class ReplaceCommand extends DirectoryCommand {
         // Every node reads the addresses when it starts.
         Shutdown.stop(directory, nodeName -> isMoved || nodeName.equals(name));
         try (LogStore store = new LogStore(directory.getDataDirectory(name), config)) {
-            store.supersede();
+            store.archiveLog();
         }
         return launch.startAndAwait(directory, config, getOut(), getErr());
     }

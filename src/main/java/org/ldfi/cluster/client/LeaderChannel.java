@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cluster.proto.DiscoveryGrpc;
@@ -32,7 +33,6 @@ import org.ldfi.model.InputException;
  *
  * <p>It serves one epoch. Campaign and task ids may mean something else after a recovery, so calls fail from then on.
  */
-@SuppressWarnings("FutureReturnValueIgnored")
 final class LeaderChannel implements AutoCloseable {
     private static final long LEADER_TIMEOUT_MS = 2000;
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
@@ -62,7 +62,7 @@ final class LeaderChannel implements AutoCloseable {
 
     <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
         CompletableFuture<R> reply = new CompletableFuture<>();
-        findLeader().whenComplete((found, failure) -> {
+        Futures.observe(findLeader(), (found, failure) -> {
             if (epochChange.isDone()) {
                 reply.completeExceptionally(new InputException("the cluster was recovered or restored, so campaign ids"
                         + " may have changed; list the campaigns or submit again"));
@@ -78,14 +78,8 @@ final class LeaderChannel implements AutoCloseable {
     private static <Q, R> void send(Leader to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
         to.pendingReplies().add(reply);
         CompletableFuture<R> call = Rpc.call(to.channel(), method, request, CALL_TIMEOUT);
-        call.whenComplete((value, failure) -> {
-            if (failure == null) {
-                reply.complete(value);
-            } else {
-                reply.completeExceptionally(failure);
-            }
-        });
-        reply.whenComplete((value, failure) -> {
+        Futures.forward(call, reply);
+        Futures.observe(reply, (value, failure) -> {
             to.pendingReplies().remove(reply);
             if (failure != null) {
                 call.cancel(false);

@@ -9,6 +9,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.cluster.proto.Epoch;
 import org.ldfi.cluster.proto.NodeState;
@@ -16,7 +17,6 @@ import org.ldfi.cluster.proto.RecoverRequest;
 import org.ldfi.cluster.raft.Blockers;
 import org.ldfi.cluster.raft.Member;
 import org.ldfi.cluster.raft.Rejoin;
-import org.ldfi.cluster.rpc.Rpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,7 +87,8 @@ final class Lifecycle {
                 LOGGER.error("leaving Raft until the disk has been checked again", e);
                 inactiveState = identity.toBuilder()
                         .setBlocker(Blockers.create(
-                                "it stopped after " + Rpc.unwrap(e), "see its log; it tries again by itself"))
+                                "it stopped after " + Futures.unwrapFailure(e),
+                                "see its log; it tries again by itself"))
                         .build();
             }
         } while (!stop.await(RESTART_DELAY_MS, TimeUnit.MILLISECONDS));
@@ -136,10 +137,11 @@ final class Lifecycle {
     /** The disk must not be touched while Ratis may still write to it. */
     private static void closeOrHalt(ActiveCoordinator coordinator) throws IOException {
         CompletableFuture<Void> closed = new CompletableFuture<>();
-        var unused = closed.orTimeout(CLOSE_TIMEOUT_S, TimeUnit.SECONDS).exceptionally(timeout -> {
-            LOGGER.error("Ratis did not stop within {} s; exiting", CLOSE_TIMEOUT_S);
-            Runtime.getRuntime().halt(CoordinatorNode.FAILURE_EXIT_CODE);
-            return null;
+        Futures.observe(closed.orTimeout(CLOSE_TIMEOUT_S, TimeUnit.SECONDS), (unused, timeout) -> {
+            if (timeout != null) {
+                LOGGER.error("Ratis did not stop within {} s; exiting", CLOSE_TIMEOUT_S);
+                Runtime.getRuntime().halt(CoordinatorNode.FAILURE_EXIT_CODE);
+            }
         });
         try {
             coordinator.close();

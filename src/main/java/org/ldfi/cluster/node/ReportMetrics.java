@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.ReportReply;
 
@@ -33,7 +34,11 @@ final class ReportMetrics {
     CompletableFuture<ReportReply> measure(Supplier<CompletableFuture<ReportReply>> call) {
         long startNanos = System.nanoTime();
         CompletableFuture<ReportReply> reply = call.get();
-        var unused = reply.thenAccept(value -> record(value, System.nanoTime() - startNanos));
+        Futures.observe(reply, (value, failure) -> {
+            if (failure == null) {
+                record(value, System.nanoTime() - startNanos);
+            }
+        });
         return reply;
     }
 

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.DefinitionRequest;
@@ -43,7 +44,11 @@ final class WorkerMetrics implements AutoCloseable {
             @Override
             public CompletableFuture<PollReply> poll(PollRequest request) {
                 CompletableFuture<PollReply> reply = delegate.poll(request);
-                var unused = reply.thenRun(() -> answerNanos = System.nanoTime());
+                Futures.observe(reply, (value, failure) -> {
+                    if (failure == null) {
+                        answerNanos = System.nanoTime();
+                    }
+                });
                 return reply;
             }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.proto.NodeState;
@@ -40,7 +41,6 @@ final class PeerMonitor {
     }
 
     /** Starts a probe, unless one is outstanding. */
-    @SuppressWarnings("FutureReturnValueIgnored")
     void probe(long ownCommitIndex) {
         synchronized (this) {
             if (isProbing) {
@@ -48,8 +48,9 @@ final class PeerMonitor {
             }
             isProbing = true;
         }
-        channels.fetchState(name, NodeStateRequest.getDefaultInstance(), PROBE_TIMEOUT)
-                .whenComplete((answer, failure) -> recordAnswer(answer, ownCommitIndex));
+        Futures.observe(
+                channels.fetchState(name, NodeStateRequest.getDefaultInstance(), PROBE_TIMEOUT),
+                (answer, failure) -> recordAnswer(answer, ownCommitIndex));
     }
 
     private synchronized void recordAnswer(@Nullable NodeState answer, long ownCommitIndex) {

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.ReplicatedLog;
 import org.ldfi.campaign.UnavailableException;
@@ -19,7 +20,6 @@ import org.ldfi.cluster.proto.NodeStateRequest;
 import org.ldfi.cluster.proto.Phase;
 
 /** The log as the leader uses it. It exists before its {@link Replica}, because the state machine needs it first. */
-@SuppressWarnings("FutureReturnValueIgnored")
 public final class RatisLog implements ReplicatedLog {
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
     private static final NodeStateRequest BARRIER_REQUEST =
@@ -69,8 +69,9 @@ public final class RatisLog implements ReplicatedLog {
             confirmation.complete(null);
         }
         for (String name : peers.getNames()) {
-            peers.fetchState(name, NodeStateRequest.getDefaultInstance(), CONFIRMATION_TIMEOUT)
-                    .whenComplete((peer, failure) -> {
+            Futures.observe(
+                    peers.fetchState(name, NodeStateRequest.getDefaultInstance(), CONFIRMATION_TIMEOUT),
+                    (peer, failure) -> {
                         if (failure == null && isInSameTerm(peer, leader)) {
                             if (confirmationCount.incrementAndGet() == peerCount / 2) {
                                 confirmation.complete(null);

@@ -23,6 +23,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.LogStateMachine;
 import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.UnavailableException;
@@ -37,7 +38,6 @@ import org.ldfi.cluster.rpc.Rpc;
 import org.ldfi.cluster.store.LogPositions;
 
 /** One run of Ratis on a disk that {@link Rejoin} has prepared. After a failure it is closed, and never restarted. */
-@SuppressWarnings("FutureReturnValueIgnored")
 public final class Replica implements Closeable {
     /** A log that does not advance for this many calls of {@link #checkHealth} has a stuck disk or replication. */
     private static final int MAX_STALLED_CHECK_COUNT = 300;
@@ -189,7 +189,7 @@ public final class Replica implements Closeable {
         }
         return reply.handle((value, error) -> {
             if (error != null) {
-                throw new UnavailableException("cannot append: " + Rpc.unwrap(error), error);
+                throw new UnavailableException("cannot append: " + Futures.unwrapFailure(error), error);
             }
             if (!value.isSuccess()) {
                 throw value.getNotLeaderException() != null

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.model.InputException;
 import org.slf4j.Logger;
@@ -32,7 +33,6 @@ public final class Rpc {
     private Rpc() {}
 
     /** Starts a call. Completing or cancelling the returned future cancels the call. */
-    @SuppressWarnings("FutureReturnValueIgnored")
     public static <Q, R> CompletableFuture<R> call(
             Channel channel, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
@@ -51,7 +51,7 @@ public final class Rpc {
             @Override
             public void onCompleted() {}
         });
-        reply.whenComplete((value, failure) -> {
+        Futures.observe(reply, (value, failure) -> {
             if (failure != null) {
                 call.cancel("the caller no longer waits", null);
             }
@@ -60,11 +60,10 @@ public final class Rpc {
     }
 
     /** Sends the outcome of {@code reply} to {@code observer}. */
-    @SuppressWarnings("FutureReturnValueIgnored")
     public static <R> void respond(StreamObserver<R> observer, CompletableFuture<R> reply) {
         // Without a handler, onNext throws after the caller has cancelled.
         ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> {});
-        reply.whenComplete((value, failure) -> {
+        Futures.observe(reply, (value, failure) -> {
             if (failure == null) {
                 observer.onNext(value);
                 observer.onCompleted();
@@ -87,7 +86,7 @@ public final class Rpc {
     }
 
     public static Status toStatus(Throwable failure) {
-        Throwable cause = unwrap(failure);
+        Throwable cause = Futures.unwrapFailure(failure);
         Status status;
         if (cause instanceof InputException) {
             status = Status.INVALID_ARGUMENT;
@@ -100,11 +99,6 @@ public final class Rpc {
         }
         String message = cause.getMessage() == null ? cause.toString() : cause.getMessage();
         return status.withDescription(message.substring(0, Math.min(message.length(), MAX_DESCRIPTION_LENGTH)));
-    }
-
-    /** Returns the cause of a {@link CompletionException}, or {@code failure} itself. */
-    public static Throwable unwrap(Throwable failure) {
-        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
     /** Waits for {@code future} and throws its failure unwrapped. */

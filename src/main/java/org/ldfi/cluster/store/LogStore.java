@@ -116,7 +116,7 @@ public final class LogStore implements Closeable {
             writeHeader(incoming, epoch);
             SyncedFiles.syncTree(incoming);
             if (isPreviousKept) {
-                supersede();
+                archiveLog();
             }
             SyncedFiles.move(incoming, readyDirectory);
             completeReplacement();
@@ -127,7 +127,7 @@ public final class LogStore implements Closeable {
     }
 
     /** Renames the log to {@code superseded-TIME/}, which leaves the disk empty. */
-    public void supersede() throws IOException {
+    public void archiveLog() throws IOException {
         if (Files.exists(logDirectory)) {
             SyncedFiles.move(logDirectory, dataDirectory.resolve("superseded-" + System.currentTimeMillis()));
         }
