@@ -1,13 +1,20 @@
 package org.ldfi.benchmarks;
 
-import java.util.List;
-import java.util.Objects;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.ldfi.differential.DifferentialCase;
 import org.ldfi.differential.DifferentialCase.Summary;
 import org.ldfi.differential.Lie;
@@ -37,6 +44,9 @@ public final class DifferentialRun implements Callable<Integer> {
     @Option(names = "--max-failures", description = "Skips the remaining cases after this many failures.")
     private int maxFailures = 20;
 
+    @Option(names = "--timeout-seconds", description = "A case that takes longer is a failure.")
+    private int timeoutSeconds = 300;
+
     private final AtomicInteger failureCount = new AtomicInteger();
 
     public static void main(String[] arguments) {
@@ -48,14 +58,20 @@ public final class DifferentialRun implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException, ExecutionException {
         long startNanos = System.nanoTime();
-        List<Summary> summaries = new ForkJoinPool(threadCount)
-                .submit(() -> LongStream.range(firstSeed, firstSeed + caseCount)
-                        .parallel()
-                        .filter(seed -> failureCount.get() < maxFailures)
-                        .mapToObj(this::checkSeed)
-                        .filter(Objects::nonNull)
-                        .toList())
-                .get();
+        AtomicLong nextSeed = new AtomicLong(firstSeed);
+        Queue<Summary> summaries = new ConcurrentLinkedQueue<>();
+        Callable<Void> checkSeeds = () -> {
+            for (long seed = nextSeed.getAndIncrement();
+                    seed < firstSeed + caseCount && failureCount.get() < maxFailures;
+                    seed = nextSeed.getAndIncrement()) {
+                checkSeed(seed).ifPresent(summaries::add);
+            }
+            return null;
+        };
+        for (Future<Void> future :
+                Executors.newCachedThreadPool().invokeAll(Collections.nCopies(threadCount, checkSeeds))) {
+            future.get();
+        }
         System.out.printf(
                 "%d cases agree, %d differ, %d had a notice, %d fell back to whole-run; %d failing sets; %d experiments, the oracle %d; %.1f s%n",
                 summaries.size(),
@@ -69,26 +85,43 @@ public final class DifferentialRun implements Callable<Integer> {
         return failureCount.get() == 0 ? 0 : 1;
     }
 
-    private Summary checkSeed(long seed) {
+    private Optional<Summary> checkSeed(long seed) throws InterruptedException {
         DifferentialCase generated = DifferentialCase.generateCase(seed);
         DifferentialCase differentialCase = opacity == null ? generated : generated.withOpacity(opacity);
+        FutureTask<Summary> task =
+                new FutureTask<>(() -> lie == null ? differentialCase.checkCase() : differentialCase.checkLie(lie));
+        Thread thread = new Thread(task, "seed-" + seed);
+        thread.start();
+        Throwable failure;
         try {
-            return lie == null ? differentialCase.checkCase() : differentialCase.checkLie(lie);
-        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
-            failureCount.incrementAndGet();
-            String message = failure.toString().replaceAll("\\s+", " ");
-            System.out.printf(
-                    "seed %d (%s, %s): %.700s%n",
-                    seed, differentialCase.options().mode(), differentialCase.opacity(), message);
-            if (caseCount == 1) {
-                System.out.println(differentialCase.describeCase());
-                failure.printStackTrace(System.out);
-            }
-            return null;
+            return Optional.of(task.get(timeoutSeconds, TimeUnit.SECONDS));
+        } catch (ExecutionException exception) {
+            failure = exception.getCause();
+        } catch (TimeoutException exception) {
+            failure = exception;
+            failure.setStackTrace(thread.getStackTrace());
+            thread.interrupt();
         }
+        failureCount.incrementAndGet();
+        System.out.printf(
+                "seed %d (k=%d, %s, %s): %.700s at %s%n",
+                seed,
+                differentialCase.options().maxFaults(),
+                differentialCase.options().mode(),
+                differentialCase.opacity(),
+                failure.toString().replaceAll("\\s+", " "),
+                Arrays.stream(failure.getStackTrace())
+                        .filter(frame -> frame.getClassName().startsWith("org.ldfi"))
+                        .findFirst()
+                        .orElse(null));
+        if (caseCount == 1) {
+            System.out.println(differentialCase.describeCase());
+            failure.printStackTrace(System.out);
+        }
+        return Optional.empty();
     }
 
-    private static long sumField(List<Summary> summaries, ToLongFunction<Summary> field) {
+    private static long sumField(Queue<Summary> summaries, ToLongFunction<Summary> field) {
         return summaries.stream().mapToLong(field).sum();
     }
 }

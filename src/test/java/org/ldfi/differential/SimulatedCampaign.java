@@ -18,6 +18,7 @@ import org.ldfi.solver.TaskResult;
  * whose lineage is stale or rebuilt, and results arrive late, out of order and twice.
  */
 public final class SimulatedCampaign {
+    private static final int MAX_JOB_COUNT = 100_000;
     private static final int[] CONCURRENCY_LEVELS = {1, 3, 16, 200};
     private static final long[] EXPERIMENT_DURATIONS_MS = {0, 36_000};
 
@@ -30,6 +31,7 @@ public final class SimulatedCampaign {
     private final TaskQueue queue = new TaskQueue();
     private final List<TaskResult> undeliveredResults = new ArrayList<>();
     private final List<TaskResult> appliedResults = new ArrayList<>();
+    private int jobCount;
 
     public SimulatedCampaign(Search search, Supplier<Target> targets, long scheduleSeed) {
         this.search = search;
@@ -44,6 +46,10 @@ public final class SimulatedCampaign {
     /** Runs until the search stops and every result has arrived. {@code observer} is called after each result. */
     public void runToEnd(Consumer<Search> observer) {
         while (search.getStatus() == Search.Status.RUNNING || !undeliveredResults.isEmpty()) {
+            if (jobCount > MAX_JOB_COUNT || Thread.currentThread().isInterrupted()) {
+                throw new AssertionError(
+                        "the search has not ended after " + jobCount + " jobs: " + search.getProgress());
+            }
             boolean canDispatch = search.getStatus() == Search.Status.RUNNING && !queue.isEmpty();
             if (canDispatch && undeliveredResults.size() < concurrency) {
                 dispatchTask(random.nextInt(10) == 0 ? queue.takeLast() : queue.takeFirst());
@@ -62,6 +68,7 @@ public final class SimulatedCampaign {
     }
 
     private void dispatchTask(Task task) {
+        jobCount += task instanceof Task.Solve ? 1 : 0;
         do {
             TaskResult result = TaskExecutor.executeTask(prepareWorker(task), targets, task, experimentMs);
             undeliveredResults.add(SolverCodec.decodeResult(SolverCodec.encodeResult(result)));
