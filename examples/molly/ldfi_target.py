@@ -1,0 +1,1 @@
+../targets/ldfi_target.py
