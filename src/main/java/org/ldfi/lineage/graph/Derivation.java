@@ -2,7 +2,6 @@ package org.ldfi.lineage.graph;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The run of one span as lineage derives it. It is immutable, and its times count from the span's start. */
@@ -86,17 +85,6 @@ public final class Derivation {
         List<Hypothesis> hypotheses = new ArrayList<>();
         collectHypotheses(0, hypotheses);
         return hypotheses;
-    }
-
-    /** Passes each counter test at or below this span to {@code action}, with its result. */
-    public void forEachCounterTest(BiConsumer<Child.CounterTest, Boolean> action) {
-        for (Step step : steps) {
-            if (step.child instanceof Child.CounterTest test) {
-                action.accept(test, step.run.result == ResultTable.TRUE);
-            } else if (step.run.testFilter != 0) {
-                step.run.forEachCounterTest(action);
-            }
-        }
     }
 
     private void collectHypotheses(long startMs, List<Hypothesis> hypotheses) {

@@ -189,7 +189,7 @@ public final class LineageGraph {
         if (!summarized[rule.index]) {
             summarized[rule.index] = true;
             rule.variables = createVariableSet();
-            rule.contextual = rule.initialState != null && rule.initialState.action instanceof Action.SelectByContext;
+            rule.contextual = rule.isOpaque();
             rule.children.forEach(child -> summarizeChild(rule, child, summarized));
         }
     }

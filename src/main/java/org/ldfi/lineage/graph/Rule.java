@@ -30,4 +30,17 @@ public final class Rule {
         this.key = scope.key();
         this.index = index;
     }
+
+    /** Returns the distinct counters that this rule's own children test. */
+    public List<Counter> listTestedCounters() {
+        return children.stream()
+                .filter(Child.CounterTest.class::isInstance)
+                .map(child -> ((Child.CounterTest) child).counter)
+                .distinct()
+                .toList();
+    }
+
+    public boolean isOpaque() {
+        return initialState != null && initialState.action instanceof Action.SelectByContext;
+    }
 }

@@ -23,6 +23,8 @@ public final class Scenario {
     /** The variables that a derivation reads: all but the counters. */
     private final long[] onWithoutCounters;
 
+    private int trackedCount;
+
     public Scenario(LineageGraph graph, FaultFilter filter) {
         this.graph = graph;
         sites = new SiteTree(graph, filter);
@@ -106,8 +108,14 @@ public final class Scenario {
         }
     }
 
+    /** Tracks a counter that is not tracked, or stops tracking one that is. */
     public void setTracked(Counter counter, boolean tracked) {
         Bits.set(on, counter.variable, tracked);
+        trackedCount += tracked ? 1 : -1;
+    }
+
+    public int getTrackedCount() {
+        return trackedCount;
     }
 
     /** Returns the variables of the attribute tests that are true for {@code request}. */

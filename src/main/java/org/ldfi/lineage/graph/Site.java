@@ -3,6 +3,7 @@ package org.ldfi.lineage.graph;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt path, with what a {@link Scenario} has decided about its two drops. */
@@ -39,6 +40,16 @@ public final class Site {
         this.nameId = nameId;
         this.filterState = filterState;
         this.excludedDrops = excludedDrops;
+    }
+
+    /** Requires a site that is not a root. */
+    public Site getParent() {
+        return Objects.requireNonNull(parent);
+    }
+
+    /** Returns whether {@code other} is this site or lies below it. */
+    public boolean contains(Site other) {
+        return other == this || (other.parent != null && contains(other.parent));
     }
 
     public boolean isInjected(int drop) {

@@ -51,7 +51,22 @@ public final class SiteTree {
         return child;
     }
 
-    Site getSite(int dropFault) {
+    /** Returns the site that lies below {@code to} as {@code site} lies at or below {@code from}, or else {@code site}. */
+    public Site moveSite(Site site, Site from, Site to) {
+        if (site == from) {
+            return to;
+        }
+        return site.parent == null ? site : getChild(moveSite(site.parent, from, to), site.nameId);
+    }
+
+    /** Moves a drop strictly below {@code from}, as {@link #moveSite} does. Other faults stay. */
+    public int moveFault(int fault, Site from, Site to) {
+        return fault >= 0 || getSite(fault) == from
+                ? fault
+                : moveSite(getSite(fault), from, to).getFault(getDrop(fault));
+    }
+
+    public Site getSite(int dropFault) {
         return sites.get(~dropFault / 2);
     }
 

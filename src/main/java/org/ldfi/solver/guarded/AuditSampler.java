@@ -22,7 +22,7 @@ final class AuditSampler {
             workspace.scenario.replaceInjected(IntList.of());
             Derivation run = workspace.deriveRun(classIndex);
             while (run.isPass() && faults.size() < size) {
-                IntList reached = workspace.listReachedFaults(run);
+                IntList reached = workspace.listReachedFaults(run, workspace.sites.getRoot());
                 if (workspace.countCrashes(faults) >= workspace.options.maxCrashes()) {
                     reached.removeIf(workspace::isCrash);
                 }

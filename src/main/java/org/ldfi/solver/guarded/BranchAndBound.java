@@ -10,6 +10,7 @@ import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Scenario;
+import org.ldfi.lineage.graph.Site;
 import org.ldfi.solver.guarded.bounds.Bound;
 import org.ldfi.solver.guarded.bounds.Choices;
 import org.ldfi.solver.guarded.proto.Job;
@@ -26,6 +27,10 @@ import org.ldfi.solver.guarded.proto.Part;
 final class BranchAndBound {
     /** The first branching divides the tree into at most this many parts, and the second divides those further. */
     private static final int FIRST_LEVEL_PARTS = 64;
+
+    private static final int ALARMS_PER_WIDENING = Integer.getInteger("widen", 3);
+    /** Each tracked counter multiplies the size of the bounds; past this many, deriving every last fault is cheaper. */
+    private static final int MAX_TRACKED_FOR_LAST_FAULT = 3;
 
     private final Workspace workspace;
     private final Scenario scenario;
@@ -81,13 +86,18 @@ final class BranchAndBound {
     }
 
     private boolean clearAlarms(BitSet classes, int budget, IntList excluded, List<Counter> tracked) {
+        int dropAlarmCount = 0;
         while (!goal.isSatisfied()) {
             workspace.selectClasses(classes);
             Bound alarm = goal.findAlarm(budget);
             if (alarm == null) {
                 break;
             } else if (alarm.getCost() > 0) {
-                if (!visitBranches(chooseFaults(alarm), classes, budget, excluded)) {
+                // Shared faults come first: there are few, and the bounds are nearly exact once they are decided.
+                IntList faults = alarm.getSharedCount() > 0
+                        ? IntList.of(Bits.listIndexes(alarm.getSharedFaults()))
+                        : chooseDrops(alarm, classes, budget == 1 ? dropAlarmCount++ / ALARMS_PER_WIDENING : 0);
+                if (!visitBranches(faults, classes, budget, excluded)) {
                     return false;
                 }
                 continue;
@@ -95,25 +105,41 @@ final class BranchAndBound {
             // The injected set passes, so the bounds are too coarse.
             Refinement refinement =
                     new Refinement(workspace, classes, resolveChoices(alarm).assumptions());
-            Counter counter = refinement.chooseCounter();
+            Counter counter = budget == 1 && scenario.getTrackedCount() >= MAX_TRACKED_FOR_LAST_FAULT
+                    ? null
+                    : refinement.chooseCounter();
             if (counter != null) {
                 scenario.setTracked(counter, true);
                 tracked.add(counter);
             } else if (classes.cardinality() > 1) {
                 return refinement.splitClasses().stream().allMatch(half -> visitSupersets(half, budget));
             } else {
-                IntList reached = workspace.listReachedFaults(workspace.deriveRun(classes.nextSetBit(0)));
+                IntList reached = workspace.listReachedFaults(
+                        workspace.deriveRun(classes.nextSetBit(0)), workspace.sites.getRoot());
                 return visitBranches(reached, classes, budget, excluded);
             }
         }
         return true;
     }
 
-    /** Shared faults come first: there are few of them, and the bounds are nearly exact once they are decided. */
-    private IntList chooseFaults(Bound alarm) {
-        return alarm.getSharedCount() > 0
-                ? IntList.of(Bits.listIndexes(alarm.getSharedFaults()))
-                : resolveChoices(alarm).drops().subList(0, 1);
+    /**
+     * Returns the drops of the alarm's first site. A derivation costs far less than new bounds, so after repeated alarms
+     * for the last fault it adds what the run reaches below the site's ancestor {@code levelCount} levels up.
+     */
+    private IntList chooseDrops(Bound alarm, BitSet classes, int levelCount) {
+        Site site = workspace.sites.getSite(resolveChoices(alarm).drops().getInt(0));
+        IntList drops = IntArrayList.of(site.getFault(Site.RESPONSE), site.getFault(Site.REQUEST));
+        drops.removeIf((int drop) -> !scenario.isUndecided(drop));
+        if (levelCount == 0) {
+            return drops;
+        }
+        for (int level = 0; level < levelCount && site != workspace.sites.getRoot(); level++) {
+            site = site.getParent();
+        }
+        IntList reached = workspace.listReachedFaults(workspace.deriveRun(classes.nextSetBit(0)), site);
+        reached.removeAll(drops);
+        drops.addAll(reached);
+        return drops;
     }
 
     private Choices resolveChoices(Bound alarm) {

@@ -54,6 +54,12 @@ final class CandidateSet {
         boolean mayLoseEvidence = hypotheses.stream()
                 .anyMatch(hypothesis -> workspace.incompleteRuns.getWitnessQuota(hypothesis.key()) > 1);
         // In a pack, a superset of a failing set costs nothing, and spares the search for a better witness.
+        if (!workspace.isInScope(workspace.scenario.getInjectedFaults(), workspace.options.maxFaults())) {
+            // It runs as a pack, so an incomplete run must not be repeated.
+            return hypotheses.stream()
+                    .allMatch(
+                            hypothesis -> workspace.incompleteRuns.getPackLimit(hypothesis.key()) >= hypotheses.size());
+        }
         return (packing && !mayLoseEvidence)
                 || !(workspace.incompleteRuns.contains(classIndex, workspace.scenario.getInjectedFaults())
                         || workspace.hasSubset(classIndex, status -> status == Workspace.Status.FAIL));

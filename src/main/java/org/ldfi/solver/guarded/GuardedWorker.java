@@ -99,7 +99,10 @@ public final class GuardedWorker implements StrategyWorker {
         if (job.getRuleKeysCount() == 0) {
             WitnessPlanner.planWitnesses(workspace, job, candidates);
         }
-        LongList unfinishedKeys = HypothesisGoal.searchRules(workspace, job, candidates);
+        LongList unfinishedKeys =
+                job.getRunCount() > 0 && candidates.getCandidates().size() > Integer.getInteger("skip", 10)
+                        ? LongList.of()
+                        : HypothesisGoal.searchRules(workspace, job, candidates);
         answer.message
                 .addAllUnfinishedRuleKeys(unfinishedKeys)
                 .setUnfinished(answer.message.getUnfinishedRuleKeysCount() > 0)
@@ -109,7 +112,8 @@ public final class GuardedWorker implements StrategyWorker {
             for (Packer.Pack pack : Packer.packCandidates(workspace, job, candidates.getCandidates())) {
                 answer.addRun(workspace, pack.classIndex, pack.faults)
                         .setSize(pack.size)
-                        .setPacked(pack.witnessCount > 1);
+                        .setPacked(pack.witnessCount > 1
+                                || !workspace.isInScope(pack.faults, workspace.options.maxFaults()));
             }
         }
     }

@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.Site;
@@ -27,6 +29,7 @@ final class HypothesisGoal implements Goal {
     private final Site detachedSite;
     private final CandidateSet candidates;
     private final int candidateLimit;
+    private LongPredicate isLocallyReachable = key -> true;
     private int blockedCount;
 
     private HypothesisGoal(Workspace workspace, Rule rule, Site detachedSite, CandidateSet candidates, int limit) {
@@ -35,7 +38,6 @@ final class HypothesisGoal implements Goal {
         this.detachedSite = detachedSite;
         this.candidates = candidates;
         candidateLimit = limit;
-        workspace.evaluator.setGoal(rule, candidates::needsWitness);
     }
 
     /** Searches the job's rules, and returns the keys of those for which it reached the work limit. */
@@ -51,9 +53,8 @@ final class HypothesisGoal implements Goal {
                 HypothesisGoal goal = new HypothesisGoal(workspace, rule, detachedSite, candidates, limit);
                 workspace.scenario.replaceInjected(IntList.of());
                 workspace.selectClasses(workspace.getAllClasses());
-                if (!goal.isSatisfied()
-                        && (rule.contextual || goal.findLocalAlarm(job.getSize()) != null)
-                        && !BranchAndBound.search(workspace, goal, job)) {
+
+                if (!goal.isSatisfied() && !goal.searchRule(job)) {
                     unfinishedKeys.add(rule.key);
                 }
             }
@@ -61,18 +62,56 @@ final class HypothesisGoal implements Goal {
         return unfinishedKeys;
     }
 
+    /** Returns false if the search stopped at the work limit. */
+    private boolean searchRule(Job job) {
+        if (!rule.contextual) {
+            LongSet keys = new LongOpenHashSet();
+            trackOwnCounters(() -> workspace.evaluator.inspectRule(
+                    rule, detachedSite, 0, job.getSize(), (key, bounds) -> keys.add(key)));
+            isLocallyReachable = key -> keys.contains(key);
+            if (keys.longStream().noneMatch(candidates::needsWitness)) {
+                return true;
+            }
+        }
+        updateGoal();
+        return findGlobalAlarm(job.getSize()) == null || BranchAndBound.search(workspace, this, job);
+    }
+
     @Override
     public @Nullable Bound findAlarm(int budget) {
-        IntList injected = workspace.scenario.getInjectedFaults();
+
         // Without injected drops, the rule behaves alike at all its sites, so it can be bounded without its ancestors.
-        if (!rule.contextual && !injected.isEmpty() && injected.intStream().allMatch(fault -> fault >= 0)) {
-            Bound local = findLocalAlarm(budget);
+        if (!rule.contextual
+                && workspace.scenario.getInjectedFaults().intStream().allMatch(fault -> fault >= 0)) {
+            Bound[][] bounds = new Bound[1][];
+            trackOwnCounters(() -> bounds[0] = workspace.evaluator.boundRule(rule, detachedSite, 0, budget));
+            Bound local = Goal.findCheapest(bounds[0], Bound::reachesGoal);
             if (local == null || local.getSharedCount() > 0) {
                 return local;
             }
         }
+        return findGlobalAlarm(budget);
+    }
+
+    private void updateGoal() {
+        workspace.evaluator.setGoal(rule, isLocallyReachable.and(candidates::needsWitness));
+    }
+
+    /** Within one rule, tracking is cheap, and it rules out histories that contradict their own additions. */
+    private void trackOwnCounters(Runnable action) {
+        List<Counter> counters = rule.listTestedCounters().stream()
+                .filter(counter -> !workspace.scenario.isOn(counter.variable))
+                .toList();
+        counters.forEach(counter -> workspace.scenario.setTracked(counter, true));
+        action.run();
+        counters.forEach(counter -> workspace.scenario.setTracked(counter, false));
+    }
+
+    private @Nullable Bound findGlobalAlarm(int budget) {
         Bound[] bounds = workspace.evaluator.boundRule(workspace.graph.getRoot(), workspace.sites.getRoot(), 0, budget);
-        return Goal.findCheapest(bounds, bound -> bound.getTag() == Bound.GOAL && !bound.needsAdditions());
+        // A hypothesis in an opaque span hides later children, whose additions may precede it.
+        boolean mayHideAdditions = workspace.graph.hasOpaqueRule();
+        return Goal.findCheapest(bounds, bound -> bound.reachesGoal() && (mayHideAdditions || !bound.needsAdditions()));
     }
 
     @Override
@@ -85,7 +124,7 @@ final class HypothesisGoal implements Goal {
                 .filter(hypothesis -> hypothesis.rule() == rule)
                 .toList();
         if (candidates.addInjected(classIndex, own)) {
-            workspace.evaluator.setGoal(rule, candidates::needsWitness);
+            updateGoal();
         } else {
             blockedCount += own.isEmpty() ? 1 : 0;
             candidates.recordBlocking(classIndex);
@@ -95,10 +134,5 @@ final class HypothesisGoal implements Goal {
     @Override
     public boolean isSatisfied() {
         return candidates.getCandidates().size() >= candidateLimit || blockedCount > BLOCKED_LIMIT;
-    }
-
-    private @Nullable Bound findLocalAlarm(int budget) {
-        return Goal.findCheapest(
-                workspace.evaluator.boundRule(rule, detachedSite, 0, budget), bound -> bound.getTag() == Bound.GOAL);
     }
 }

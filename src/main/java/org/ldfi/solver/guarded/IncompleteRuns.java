@@ -36,8 +36,7 @@ final class IncompleteRuns {
             IntList faults = workspace.sites.toNumbers(faultSet);
             int classIndex = workspace.findClass(run.getRequestIndex());
             boolean isCandidate = faults.size() == faultSet.size()
-                    && faults.size() <= workspace.options.maxFaults()
-                    && workspace.countCrashes(faults) <= workspace.options.maxCrashes()
+                    && workspace.isInScope(faults, workspace.options.maxFaults())
                     && faults.intStream().allMatch(workspace.scenario::isUndecided);
             workspace.scenario.replaceInjected(faults);
             Derivation predicted = workspace.predictRun(classIndex);

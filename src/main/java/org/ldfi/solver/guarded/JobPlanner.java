@@ -64,6 +64,7 @@ final class JobPlanner {
                 .setKind(kind)
                 .setSize(size)
                 .setRunCount(runCount)
+                .setAllowsLargeWitnesses(kind == JobKind.GATHER && runCount > 0)
                 .setWorkLimit(
                         (1 + ledger.getStateCount()) * (isByRule ? GOAL_WORK_PER_STATE : ENUMERATION_WORK_PER_STATE))
                 .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++))

@@ -9,42 +9,47 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
-import org.ldfi.solver.guarded.bounds.Witness;
+import org.ldfi.lineage.graph.CounterUse;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.solver.guarded.bounds.TestResult;
 
 /** Chooses how to sharpen the bounds after they raised an alarm for a set that passes. Any choice is sound. */
 final class Refinement {
     private final Workspace workspace;
     private final BitSet classes;
-    private final List<Witness.Assumption> assumptions;
-    /** The untracked counter tests of the derived run, with their results. */
-    private final Set<Witness.Assumption> facts = new LinkedHashSet<>();
+    private final List<TestResult> assumptions;
+    /** The counter tests of the derived run, with their results. */
+    private final Set<TestResult> facts = new LinkedHashSet<>();
 
     /** @param assumptions the test results that the alarm rests on */
-    Refinement(Workspace workspace, BitSet classes, List<Witness.Assumption> assumptions) {
+    Refinement(Workspace workspace, BitSet classes, List<TestResult> assumptions) {
         this.workspace = workspace;
         this.classes = classes;
         this.assumptions = assumptions;
-        workspace.deriveRun(workspace.chooseClass(classes, assumptions)).forEachCounterTest((test, result) -> {
-            if (!workspace.scenario.isOn(test.counter.variable)) {
-                facts.add(new Witness.Assumption(test, result));
+        Derivation run = workspace.deriveRun(workspace.chooseClass(classes, assumptions));
+        for (CounterUse use : CounterUse.listUses(run, workspace.sites, workspace.graph.getCounters())) {
+            if (use.child() instanceof Child.CounterTest) {
+                facts.add(new TestResult(use.site(), use.child(), use.result()));
             }
-        });
+        }
     }
 
     /** Returns a counter to track, or null if the classes should be split or nothing is left to track. */
     @Nullable
     Counter chooseCounter() {
-        Stream<Witness.Assumption> contradicted = assumptions.stream()
-                .filter(assumption -> facts.contains(new Witness.Assumption(assumption.test(), !assumption.result())));
-        Stream<Witness.Assumption> unsupported =
+        Stream<TestResult> contradicted = assumptions.stream()
+                .filter(assumption ->
+                        facts.contains(new TestResult(assumption.site(), assumption.test(), !assumption.result())));
+        Stream<TestResult> unsupported =
                 assumptions.stream().filter(assumption -> assumption.result() && !facts.contains(assumption));
-        Stream<Witness.Assumption> remaining =
+        Stream<TestResult> remaining =
                 classes.cardinality() > 1 ? Stream.empty() : Stream.concat(assumptions.stream(), facts.stream());
         return Stream.of(contradicted, unsupported, remaining)
                 .flatMap(Function.identity())
-                .map(Witness.Assumption::test)
+                .map(TestResult::test)
                 .filter(Child.CounterTest.class::isInstance)
                 .map(test -> ((Child.CounterTest) test).counter)
+                .filter(counter -> !workspace.scenario.isOn(counter.variable))
                 .findFirst()
                 .orElse(null);
     }
@@ -52,7 +57,7 @@ final class Refinement {
     /** Splits at least two classes by an attribute test that the alarm assumed, or else takes one class off. */
     List<BitSet> splitClasses() {
         BitSet first = new BitSet();
-        for (Witness.Assumption assumption : assumptions) {
+        for (TestResult assumption : assumptions) {
             if (first.isEmpty() && assumption.test() instanceof Child.AttributeTest test) {
                 classes.stream()
                         .filter(classIndex -> workspace.hasAttribute(classIndex, test.variable))

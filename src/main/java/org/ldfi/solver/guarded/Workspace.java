@@ -20,7 +20,7 @@ import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.model.Fault;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.guarded.bounds.BoundEvaluator;
-import org.ldfi.solver.guarded.bounds.Witness;
+import org.ldfi.solver.guarded.bounds.TestResult;
 
 /** What one job needs to evaluate fault sets in one domain. Request classes are named by their index in the domain. */
 final class Workspace {
@@ -84,12 +84,12 @@ final class Workspace {
     }
 
     /** Returns the first of {@code classes} that agrees with the most attribute assumptions. */
-    int chooseClass(BitSet classes, List<Witness.Assumption> assumptions) {
+    int chooseClass(BitSet classes, List<TestResult> assumptions) {
         int bestClass = -1;
         int bestScore = -1;
         for (int classIndex = classes.nextSetBit(0); classIndex >= 0; classIndex = classes.nextSetBit(classIndex + 1)) {
             int score = 0;
-            for (Witness.Assumption assumption : assumptions) {
+            for (TestResult assumption : assumptions) {
                 if (assumption.test() instanceof Child.AttributeTest test
                         && hasAttribute(classIndex, test.variable) == assumption.result()) {
                     score++;
@@ -156,10 +156,14 @@ final class Workspace {
         return (int) faults.intStream().filter(this::isCrash).count();
     }
 
-    /** Returns the undecided faults that can change {@code run}, in the order of the run. */
-    IntList listReachedFaults(Derivation run) {
+    boolean isInScope(IntList faults, int maxSize) {
+        return faults.size() <= maxSize && countCrashes(faults) <= options.maxCrashes();
+    }
+
+    /** Returns the undecided faults that can change {@code run} at or below {@code top}, in the order of the run. */
+    IntList listReachedFaults(Derivation run, Site top) {
         IntSet faults = new IntLinkedOpenHashSet();
-        collectFaults(run, sites.getRoot(), faults);
+        collectFaults(run, sites.getRoot(), top, faults);
         faults.removeIf((int fault) -> !scenario.isUndecided(fault));
         return new IntArrayList(faults);
     }
@@ -168,17 +172,23 @@ final class Workspace {
         return evaluator.getWorkCount() + 4 * deriver.getWorkCount();
     }
 
-    private void collectFaults(Derivation run, Site site, IntSet faults) {
+    private void collectFaults(Derivation run, Site site, Site top, IntSet faults) {
         for (Derivation.Step step : run.steps) {
             Site inner = site;
             if (step.child() instanceof Child.Rpc rpc) {
                 inner = sites.getChild(site, rpc.nameId);
+                if (!top.contains(inner)) {
+                    if (inner.contains(top)) {
+                        collectFaults(step.run(), inner, top, faults);
+                    }
+                    continue;
+                }
                 faults.addAll(IntList.of(rpc.refusingFaults));
                 faults.addAll(IntList.of(rpc.blockingFaults));
                 faults.add(inner.getFault(Site.REQUEST));
                 faults.add(inner.getFault(Site.RESPONSE));
             }
-            collectFaults(step.run(), inner, faults);
+            collectFaults(step.run(), inner, top, faults);
         }
     }
 }

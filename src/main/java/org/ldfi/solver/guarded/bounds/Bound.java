@@ -12,21 +12,21 @@ import org.ldfi.lineage.graph.Bits;
  * changed only by the {@link BoundSet} that is building it.
  */
 public final class Bound {
-    /** The tag of runs that reach a hypothesis that the search is looking for. */
-    public static final long GOAL = -1;
-    /** The tag of runs that reach some other hypothesis. */
-    public static final long UNKNOWN = -2;
+    /** The tag of runs that wait for a hypothesis. */
+    public static final long UNKNOWN = -1;
 
     static final long[] NO_FAULTS = {};
 
-    /** A result id, {@link #GOAL} or {@link #UNKNOWN}; within a stage, the guard so far. */
+    /** A result id or {@link #UNKNOWN}; within a stage, the guard so far. */
     long tag;
+    /** Whether the runs reach a hypothesis that the search is looking for, possibly in abandoned work. */
+    boolean reachesGoal;
 
     int dropCount;
     int sharedCount;
     /** Each covered run uses at least {@link #sharedCount} of these variables. */
     long[] sharedFaults = NO_FAULTS;
-    /** The range of the duration. After a hypothesis, both are the earliest time at which anything may happen. */
+    /** The range of the duration, or of the time until the hypothesis. */
     long minMs;
 
     long maxMs;
@@ -34,11 +34,12 @@ public final class Bound {
     @Nullable
     CounterEvents events;
 
-    /** The witness with the fewest counters assumed to have reached a threshold, and that number. */
+    /** The witness with the fewest counters assumed to have reached a threshold, and then the fewest faults. */
     @Nullable
     Witness plainWitness;
 
     int assumedCount;
+    int witnessSize;
 
     @Nullable
     Witness fastestWitness;
@@ -53,6 +54,10 @@ public final class Bound {
         return tag;
     }
 
+    public boolean reachesGoal() {
+        return reachesGoal;
+    }
+
     public int getDropCount() {
         return dropCount;
     }
@@ -63,6 +68,10 @@ public final class Bound {
 
     public int getCost() {
         return dropCount + sharedCount;
+    }
+
+    public long getMinMs() {
+        return minMs;
     }
 
     public long[] getSharedFaults() {
@@ -83,7 +92,7 @@ public final class Bound {
     }
 
     boolean isUndetermined() {
-        return tag == GOAL || tag == UNKNOWN;
+        return tag == UNKNOWN;
     }
 
     static Bound create(long tag, long durationMs, @Nullable Witness witness) {
@@ -105,6 +114,7 @@ public final class Bound {
     Bound copy(long newTag, long newMinMs, long newMaxMs) {
         Bound bound = new Bound();
         bound.tag = newTag;
+        bound.reachesGoal = reachesGoal;
         bound.dropCount = dropCount;
         bound.sharedCount = sharedCount;
         bound.sharedFaults = sharedFaults;
@@ -113,6 +123,7 @@ public final class Bound {
         bound.events = events;
         bound.plainWitness = plainWitness;
         bound.assumedCount = assumedCount;
+        bound.witnessSize = witnessSize;
         bound.fastestWitness = fastestWitness;
         bound.slowestWitness = slowestWitness;
         return bound;
@@ -126,13 +137,12 @@ public final class Bound {
         return bound;
     }
 
-    /** Returns whether this bound covers every run of {@code other}, which has the same tag and event signature. */
+    /** Returns whether this bound covers every run of {@code other}, which is in the same chain. */
     boolean covers(Bound other) {
         return dropCount <= other.dropCount
                 && sharedCount <= other.sharedCount
-                && minMs <= other.minMs
-                && (maxMs >= other.maxMs || isUndetermined())
-                && assumedCount <= other.assumedCount
+                && (minMs <= other.minMs || isUndetermined())
+                && maxMs >= other.maxMs
                 && (sharedCount == 0 || Bits.containsAll(sharedFaults, other.sharedFaults))
                 && (events == null || events.covers(Objects.requireNonNull(other.events)));
     }

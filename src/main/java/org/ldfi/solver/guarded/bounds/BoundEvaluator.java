@@ -31,7 +31,7 @@ public final class BoundEvaluator {
     /** Receives what one rule's own states can reach. */
     public interface Listener {
         /** {@code prefix} bounds the rule's run up to the state that starts {@code child}. */
-        void onChild(Child child, long context, Bound[] prefix);
+        default void onChild(Child child, long context, Bound[] prefix) {}
 
         /** {@code bounds} lead to the hypothesis {@code key}. */
         void onHypothesis(long key, Bound[] bounds);
@@ -60,7 +60,7 @@ public final class BoundEvaluator {
         return workCount;
     }
 
-    /** Tags some hypotheses of {@code rule} as {@link Bound#GOAL}. Call it again when the predicate changes. */
+    /** Makes some hypotheses of {@code rule} the goal. Call it again when the predicate changes. */
     public void setGoal(Rule rule, LongPredicate isGoal) {
         goalAncestors.forEach(ancestor -> containsGoal[ancestor.index] = false);
         goalAncestors.clear();
@@ -72,7 +72,9 @@ public final class BoundEvaluator {
 
     public Bound[] boundRule(Rule rule, Site site, long context, int budget) {
         long inputHash = scenario.hashDecisions(rule, site, context)
-                + Keys.combine(budget, containsGoal[rule.index] ? goalVersion : 0);
+                + Keys.combine(
+                        budget,
+                        containsGoal[rule.index] ? 2 * goalVersion + Math.min(1, scenario.getTrackedCount()) : 0);
         Bound[] bounds = cache.get(rule, inputHash);
         if (bounds == null) {
             bounds = new RuleEvaluation(rule, site, context, budget, null).evaluate();
@@ -104,7 +106,7 @@ public final class BoundEvaluator {
             workCount += handler.length;
             return network.boundRpc(rpc, attempt, handler, budget);
         } else if (child instanceof Child.Deadline deadline) {
-            return NetworkBounds.boundDeadline(deadline, boundChild(deadline.operand, site, context, budget), budget);
+            return network.boundDeadline(deadline, boundChild(deadline.operand, site, context, budget), budget);
         }
         return network.boundLeaf(child);
     }
@@ -164,10 +166,11 @@ public final class BoundEvaluator {
         }
 
         private void addHypothesis(long key, Bound[] prefix) {
-            long tag = rule == goalRule && isGoalHypothesis.test(key) ? Bound.GOAL : Bound.UNKNOWN;
-            Bound hypothesis = Bound.create(tag, 0, null);
+            boolean isGoal = rule == goalRule && isGoalHypothesis.test(key);
             for (Bound bound : prefix) {
-                outcomes.addSequential(tag, bound, hypothesis);
+                Bound hypothesis = bound.copy(Bound.UNKNOWN, 0, bound.maxMs);
+                hypothesis.reachesGoal |= isGoal;
+                outcomes.add(hypothesis);
             }
             if (listener != null) {
                 listener.onHypothesis(key, prefix);
@@ -203,9 +206,7 @@ public final class BoundEvaluator {
             workCount += (long) stage.length * terms.length;
             for (Bound left : stage) {
                 for (Bound right : terms) {
-                    long tag = left.tag == Bound.GOAL || right.tag == Bound.GOAL
-                            ? Bound.GOAL
-                            : left.isUndetermined() || right.isUndetermined() ? Bound.UNKNOWN : left.tag + right.tag;
+                    long tag = left.isUndetermined() || right.isUndetermined() ? Bound.UNKNOWN : left.tag + right.tag;
                     joined.addParallel(tag, left, right);
                 }
             }
@@ -216,9 +217,9 @@ public final class BoundEvaluator {
         private void visitTimedStage(State state, Bound[] prefix) {
             long offsetMs = state.children[0].spec.offsetMs();
             for (Bound term : getTerms(state, state.children[0], prefix)) {
-                Bound started = term.copy(term.isUndetermined() ? term.tag : 0, 0, 0);
-                if (term.events != null) {
-                    started.events = term.isUndetermined() ? term.events.allowAdditionsFrom(0) : term.events.endAt(0);
+                Bound started = term.isUndetermined() ? term : term.copy(0, 0, 0);
+                if (term.events != null && !term.isUndetermined()) {
+                    started.events = term.events.endAt(0);
                 }
                 BoundSet joined = term.isUndetermined() ? outcomes : new BoundSet(budget);
                 workCount += prefix.length;

@@ -10,6 +10,7 @@ import org.ldfi.lineage.graph.Keys;
 /** Builds a set of bounds: it merges those of equal tag and cost, and leaves out those that another one covers. */
 final class BoundSet {
     private static final int LINEAR_SEARCH_LIMIT = 12;
+    private static final long GOAL_KEY = 1L << 40;
 
     private final int budget;
     private final Bound candidate = new Bound();
@@ -36,7 +37,7 @@ final class BoundSet {
             return;
         }
         candidate.minMs = first.minMs + second.minMs;
-        candidate.maxMs = second.isUndetermined() ? candidate.minMs : first.maxMs + second.maxMs;
+        candidate.maxMs = first.maxMs + second.maxMs;
         addCombination(tag, first, second, CounterEvents.combineSequential(first, second), false);
     }
 
@@ -46,10 +47,10 @@ final class BoundSet {
             return;
         }
         if (first.isUndetermined() || second.isUndetermined()) {
-            candidate.minMs = Math.min(
-                    first.isUndetermined() ? first.minMs : Long.MAX_VALUE,
-                    second.isUndetermined() ? second.minMs : Long.MAX_VALUE);
-            candidate.maxMs = candidate.minMs;
+            candidate.minMs = 0;
+            candidate.maxMs = Math.min(
+                    first.isUndetermined() ? first.maxMs : Long.MAX_VALUE,
+                    second.isUndetermined() ? second.maxMs : Long.MAX_VALUE);
         } else {
             candidate.minMs = Math.max(first.minMs, second.minMs);
             candidate.maxMs = Math.max(first.maxMs, second.maxMs);
@@ -80,9 +81,11 @@ final class BoundSet {
             return;
         }
         candidate.tag = tag;
+        candidate.reachesGoal = first.reachesGoal || second.reachesGoal;
         candidate.events = events;
         candidate.dropCount = first.dropCount + second.dropCount;
         candidate.assumedCount = first.assumedCount + second.assumedCount;
+        candidate.witnessSize = first.witnessSize + second.witnessSize;
         int fewer = Math.min(first.sharedCount, second.sharedCount);
         int commonCount = fewer == 0 ? 0 : Bits.countCommon(first.sharedFaults, second.sharedFaults);
         for (int overlap = Math.min(fewer, commonCount); overlap >= 0; overlap--) {
@@ -106,14 +109,14 @@ final class BoundSet {
 
     /** Inserts the values of {@code bound}, with the witnesses of {@code first} and {@code second}. */
     private void insert(Bound bound, Bound first, @Nullable Bound second, boolean parallel) {
-        int chain = findChain(bound.events == null ? bound.tag : Keys.combine(bound.tag, bound.events.signature));
+        long key = bound.events == null ? bound.tag : Keys.combine(bound.tag, bound.events.signature);
+        int chain = findChain(bound.reachesGoal ? key + GOAL_KEY : key);
         Bound sameCost = null;
         for (Bound other = chains[chain]; other != null; other = other.next) {
-            if (other.covers(bound)) {
-                return;
-            }
             if (other.dropCount == bound.dropCount && other.sharedCount == bound.sharedCount) {
                 sameCost = other;
+            } else if (isRedundant(bound, other)) {
+                return;
             }
         }
         boolean isNew = sameCost == null;
@@ -125,10 +128,13 @@ final class BoundSet {
         } else if (bound.sharedCount > 0) {
             target.sharedFaults = Bits.union(target.sharedFaults, bound.sharedFaults);
         }
-        if (!isNew && target.events != null) {
+        if (!isNew && target.events != null && !target.events.covers(Objects.requireNonNull(bound.events))) {
             target.events = target.events.widen(Objects.requireNonNull(bound.events));
         }
-        if (isNew || bound.assumedCount < target.assumedCount) {
+        if (isNew
+                || bound.assumedCount < target.assumedCount
+                || (bound.assumedCount == target.assumedCount && bound.witnessSize < target.witnessSize)) {
+            target.witnessSize = bound.witnessSize;
             target.assumedCount = bound.assumedCount;
             target.plainWitness = Witness.combine(first.plainWitness, second == null ? null : second.plainWitness);
         }
@@ -153,9 +159,14 @@ final class BoundSet {
                 parallel && first.maxMs >= second.maxMs ? second.plainWitness : second.slowestWitness);
     }
 
+    /** A covered bound stays if it assumes less, because its witness is then more likely to be real. */
+    private static boolean isRedundant(Bound bound, Bound other) {
+        return other.assumedCount <= bound.assumedCount && other.covers(bound);
+    }
+
     private static boolean isCovered(Bound chain, Bound bound) {
         for (Bound other = chain; other != null; other = other.next) {
-            if (other.getCost() < bound.getCost() && other.covers(bound)) {
+            if (other != bound && isRedundant(bound, other)) {
                 return true;
             }
         }

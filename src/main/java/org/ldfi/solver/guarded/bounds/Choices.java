@@ -9,7 +9,7 @@ import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
 
 /** A {@link Witness} that is resolved against a site: fault numbers and assumptions, in the order of the run. */
-public record Choices(IntList drops, IntList sharedFaults, List<Witness.Assumption> assumptions) {
+public record Choices(IntList drops, IntList sharedFaults, List<TestResult> assumptions) {
     public static Choices resolve(@Nullable Witness witness, Site site, SiteTree sites) {
         Choices choices = new Choices(new IntArrayList(), new IntArrayList(), new ArrayList<>());
         choices.addWitness(witness, site, sites);
@@ -27,7 +27,7 @@ public record Choices(IntList drops, IntList sharedFaults, List<Witness.Assumpti
         } else if (witness instanceof Witness.SharedFault fault && !sharedFaults.contains(fault.variable())) {
             sharedFaults.add(fault.variable());
         } else if (witness instanceof Witness.Assumption assumption) {
-            assumptions.add(assumption);
+            assumptions.add(new TestResult(site, assumption.test(), assumption.result()));
         }
     }
 }

@@ -115,15 +115,6 @@ final class CounterEvents {
         return new CounterEvents(moved, signature);
     }
 
-    /** Returns the events without the true tests that an unobserved addition at {@code timeMs} could precede. */
-    @Nullable
-    CounterEvents allowAdditionsFrom(long timeMs) {
-        Event[] kept = Arrays.stream(events)
-                .filter(event -> event.type != Type.TRUE_TEST || event.maxMs <= timeMs)
-                .toArray(Event[]::new);
-        return kept.length == 0 ? null : new CounterEvents(kept);
-    }
-
     boolean covers(CounterEvents other) {
         for (int index = 0; index < events.length; index++) {
             Event own = events[index];
@@ -155,18 +146,15 @@ final class CounterEvents {
         }
         List<Event> combined = new ArrayList<>();
         for (Event event : first.events.events) {
-            boolean isUnconstrained =
-                    event.type == Type.TRUE_TEST && second.isUndetermined() && second.minMs < event.overhangMs;
+
             int seenCount = countAdditions(
                     second,
                     event,
                     addition -> event.type == Type.TRUE_TEST
                             ? addition.minMs < event.overhangMs
                             : first.maxMs + addition.maxMs < event.minMs);
-            if (!isUnconstrained) {
-                combined.add(event.withCount(event.count - seenCount)
-                        .withTimes(event.minMs, event.maxMs, event.overhangMs - second.minMs));
-            }
+            combined.add(event.withCount(event.count - seenCount)
+                    .withTimes(event.minMs, event.maxMs, event.overhangMs - second.minMs));
         }
         for (Event event : listEvents(second)) {
             int seenCount = countAdditions(
@@ -198,10 +186,8 @@ final class CounterEvents {
                     event,
                     addition ->
                             event.type == Type.TRUE_TEST ? addition.minMs < event.maxMs : addition.maxMs < event.minMs);
-            if (event.type != Type.TRUE_TEST || !sibling.isUndetermined() || event.maxMs <= sibling.minMs) {
-                combined.add(event.withCount(event.count - seenCount)
-                        .withTimes(event.minMs, event.maxMs, Math.min(event.overhangMs, event.maxMs - sibling.minMs)));
-            }
+            combined.add(event.withCount(event.count - seenCount)
+                    .withTimes(event.minMs, event.maxMs, Math.min(event.overhangMs, event.maxMs - sibling.minMs)));
         }
     }
 

@@ -50,6 +50,7 @@ final class NetworkBounds {
         if (site.isUndecided(Site.REQUEST)) {
             Bound dropped = Bound.create(ResultTable.TIMEOUT, timeoutMs, DROP_REQUEST);
             dropped.dropCount = 1;
+            dropped.witnessSize = 1;
             bounds.add(dropped);
         }
         for (int fault : rpc.blockingFaults) {
@@ -66,7 +67,7 @@ final class NetworkBounds {
         return result;
     }
 
-    static Bound[] boundDeadline(Child.Deadline deadline, Bound[] operand, int budget) {
+    Bound[] boundDeadline(Child.Deadline deadline, Bound[] operand, int budget) {
         BoundSet bounds = new BoundSet(budget);
         for (Bound bound : operand) {
             addLimited(bounds, bound, deadline.timeoutMs);
@@ -97,12 +98,12 @@ final class NetworkBounds {
 
     /** An untracked counter may give either result at no cost. */
     private Bound assumeCount(Child.CounterTest test, boolean result) {
-        Bound bound = Bound.create(result ? ResultTable.TRUE : ResultTable.FALSE, 0, null);
+        Bound bound =
+                Bound.create(result ? ResultTable.TRUE : ResultTable.FALSE, 0, new Witness.Assumption(test, result));
         if (scenario.isOn(test.counter.variable)) {
             bound.events = CounterEvents.ofTest(test, result);
-        } else {
-            bound.setWitness(new Witness.Assumption(test, result));
-            bound.assumedCount = result ? 1 : 0;
+        } else if (result) {
+            bound.assumedCount = 1;
         }
         return bound;
     }
@@ -111,7 +112,7 @@ final class NetworkBounds {
         return site.isInjected(Site.REQUEST) || scenario.isAnyOn(rpc.blockingFaults);
     }
 
-    private static void addResponse(BoundSet bounds, Child.Rpc rpc, Site site, Bound answer) {
+    private void addResponse(BoundSet bounds, Child.Rpc rpc, Site site, Bound answer) {
         long timeoutMs = rpc.kind.timeoutMs();
         Bound returned = answer.pad(answer.tag, rpc.kind.latencyMs(), rpc.kind.latencyMs());
         if (site.isInjected(Site.RESPONSE) && !answer.isUndetermined()) {
@@ -122,25 +123,27 @@ final class NetworkBounds {
         if (site.isUndecided(Site.RESPONSE) && !answer.isUndetermined()) {
             Bound dropped = createTimeout(returned, timeoutMs, Witness.combine(returned.plainWitness, DROP_RESPONSE));
             dropped.dropCount++;
+            dropped.witnessSize++;
             bounds.add(dropped);
         }
     }
 
-    private static void addLimited(BoundSet bounds, Bound bound, long timeoutMs) {
-        if (bound.isUndetermined()) {
-            // The caller may continue at its timeout, while the hypothesis is still ahead.
-            Bound open = bound.copy(bound.tag, Math.min(bound.minMs, timeoutMs), Math.min(bound.minMs, timeoutMs));
-            open.events = bound.events == null ? null : bound.events.allowAdditionsFrom(timeoutMs);
-            bounds.add(open);
-        } else if (bound.maxMs <= timeoutMs) {
+    /**
+     * The bounds need to follow a run only up to its earliest hypothesis. So a hypothesis stops every enclosing span,
+     * unless it lies in work that has already been abandoned.
+     */
+    private void addLimited(BoundSet bounds, Bound bound, long timeoutMs) {
+        // What follows a timeout matters to a goal in the abandoned work only through tracked counters.
+        boolean endsSearch = bound.isUndetermined() && bound.reachesGoal && scenario.getTrackedCount() == 0;
+        if (endsSearch || bound.maxMs < timeoutMs || (bound.maxMs == timeoutMs && !bound.isUndetermined())) {
             bounds.add(bound);
-        } else {
-            if (bound.minMs <= timeoutMs) {
-                bounds.add(bound.copy(bound.tag, bound.minMs, timeoutMs));
-            }
-            bounds.add(createTimeout(
-                    bound, timeoutMs, bound.minMs > timeoutMs ? bound.plainWitness : bound.slowestWitness));
+            return;
         }
+        if (bound.minMs <= timeoutMs || bound.isUndetermined()) {
+            bounds.add(bound.copy(bound.tag, bound.minMs, timeoutMs));
+        }
+        bounds.add(
+                createTimeout(bound, timeoutMs, bound.minMs > timeoutMs ? bound.plainWitness : bound.slowestWitness));
     }
 
     private static Bound createTimeout(Bound abandoned, long timeoutMs, @Nullable Witness witness) {
@@ -157,6 +160,7 @@ final class NetworkBounds {
         }
         Bound bound = Bound.create(result, durationMs, new Witness.SharedFault(variable));
         bound.sharedCount = 1;
+        bound.witnessSize = 1;
         bound.sharedFaults = singletons[variable];
         return bound;
     }

@@ -1,0 +1,37 @@
+package org.ldfi.lineage.graph;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * An addition or a test in a derived run.
+ *
+ * @param site the attempt whose handler holds it
+ * @param result whether a test is true
+ */
+public record CounterUse(Child child, Site site, long timeMs, boolean result) {
+    /** Returns the uses of {@code counters} in {@code root}, in order of time. */
+    public static List<CounterUse> listUses(Derivation root, SiteTree sites, List<Counter> counters) {
+        long filter = counters.stream().mapToLong(Counter::getFilterBit).reduce(0, (left, right) -> left | right);
+        List<CounterUse> uses = new ArrayList<>();
+        collectUses(root, sites.getRoot(), 0, sites, filter, uses);
+        uses.removeIf(use -> !counters.contains(
+                use.child instanceof Child.CounterAdd add ? add.counter : ((Child.CounterTest) use.child).counter));
+        uses.sort(Comparator.comparingLong(CounterUse::timeMs));
+        return uses;
+    }
+
+    private static void collectUses(
+            Derivation run, Site site, long startMs, SiteTree sites, long filter, List<CounterUse> uses) {
+        for (Derivation.Step step : run.steps) {
+            Child child = step.child();
+            if (child instanceof Child.CounterAdd || child instanceof Child.CounterTest) {
+                uses.add(new CounterUse(child, site, startMs + step.startMs(), step.run().result == ResultTable.TRUE));
+            } else if (((step.run().addFilter | step.run().testFilter) & filter) != 0) {
+                Site inner = child instanceof Child.Rpc rpc ? sites.getChild(site, rpc.nameId) : site;
+                collectUses(step.run(), inner, startMs + step.startMs(), sites, filter, uses);
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Counter;
+import org.ldfi.lineage.graph.CounterUse;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.Site;
+import org.ldfi.solver.guarded.bounds.TestResult;
+import org.ldfi.solver.guarded.proto.Job;
+
+/**
+ * Adds faults to a route until its counter tests give the assumed results: routes to earlier additions for a test that
+ * should be true, and dropped requests above earlier additions for one that should be false. It is a bounded best-first
+ * search over derived runs.
+ */
+final class CounterRepair {
+    private static final int MAX_DERIVATIONS = Integer.getInteger("rep", 250);
+    private static final int ADDITION_ROUTES_PER_STEP = 4;
+
+    /**
+     * A fault set whose run contradicts an assumption.
+     *
+     * @param distance estimates the faults that are still missing
+     * @param timeMs the time of the first contradicting test; delaying it lets more additions pass it
+     */
+    private record Node(int distance, long timeMs, IntList faults, List<IntList> moves) {}
+
+    private static final Comparator<Node> BEST_FIRST =
+            Comparator.comparingInt(Node::distance).thenComparingLong(Node::timeMs);
+
+    private final Workspace workspace;
+    private final RouteMap routes;
+    private final Job job;
+    private final long hypothesisKey;
+    private final int classIndex;
+    private final Set<TestResult> assumptions;
+    private final List<Counter> counters;
+    private final PriorityQueue<Node> nodes = new PriorityQueue<>(BEST_FIRST);
+    private final Set<IntSet> tried = new HashSet<>();
+    private boolean isInfeasible;
+
+    CounterRepair(Workspace workspace, RouteMap routes, Job job, long hypothesisKey, List<TestResult> assumptions) {
+        this.workspace = workspace;
+        this.routes = routes;
+        this.job = job;
+        this.hypothesisKey = hypothesisKey;
+        this.assumptions = new HashSet<>(assumptions);
+        classIndex = workspace.chooseClass(workspace.getAllClasses(), assumptions);
+        counters = assumptions.stream()
+                .filter(assumption -> assumption.test() instanceof Child.CounterTest)
+                .map(assumption -> ((Child.CounterTest) assumption.test()).counter)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns whether some superset of {@code faults} reaches the hypothesis, and leaves it injected if so. */
+    boolean injectWitness(IntList faults) {
+        boolean reached = tryFaults(faults);
+        while (!reached && !nodes.isEmpty() && !isInfeasible && tried.size() < MAX_DERIVATIONS) {
+            Node node = nodes.poll();
+            reached = node.moves().stream().anyMatch(move -> tryFaults(Route.unionFaults(node.faults(), move)));
+        }
+        return reached;
+    }
+
+    private boolean tryFaults(IntList faults) {
+        workspace.scenario.replaceInjected(IntList.of());
+        if (!faults.intStream().allMatch(workspace.scenario::isUndecided)
+                || !(job.getAllowsLargeWitnesses() || workspace.isInScope(faults, job.getSize()))
+                || !tried.add(new IntOpenHashSet(faults))) {
+            return false;
+        }
+        workspace.scenario.replaceInjected(faults);
+        Derivation run = workspace.predictRun(classIndex);
+        if (run.listHypotheses().stream().anyMatch(hypothesis -> hypothesis.key() == hypothesisKey)) {
+            return true;
+        }
+        List<CounterUse> uses = CounterUse.listUses(run, workspace.sites, counters);
+        int agreedCount = 0;
+        for (CounterUse use : uses) {
+            if (assumptions.contains(new TestResult(use.site(), use.child(), !use.result()))) {
+                addNode(faults, agreedCount, uses, use);
+                return false;
+            }
+            agreedCount += assumptions.contains(new TestResult(use.site(), use.child(), use.result())) ? 1 : 0;
+        }
+        // With every test as assumed, something other than the counters keeps the route from its hypothesis.
+        isInfeasible = agreedCount
+                == assumptions.stream()
+                        .filter(test -> test.test() instanceof Child.CounterTest)
+                        .count();
+        return false;
+    }
+
+    private void addNode(IntList faults, int agreedCount, List<CounterUse> uses, CounterUse contradicting) {
+        Child.CounterTest test = (Child.CounterTest) contradicting.child();
+        long beforeMs = test.isFinal ? Derivation.NEVER_MS : contradicting.timeMs();
+        List<CounterUse> additions = uses.stream()
+                .filter(use -> use.child() instanceof Child.CounterAdd add
+                        && add.counter == test.counter
+                        && use.timeMs() < beforeMs)
+                .toList();
+        List<IntList> moves = new ArrayList<>();
+        if (contradicting.result()) {
+            additions.stream()
+                    .filter(addition -> !addition.site().contains(contradicting.site()))
+                    .limit(1)
+                    .flatMap(addition -> Stream.iterate(
+                            addition.site(), site -> !site.contains(contradicting.site()), Site::getParent))
+                    .forEach(site -> moves.add(IntList.of(site.getFault(Site.REQUEST))));
+        } else {
+            routes.getAdditionRoutes(test.counter).stream()
+                    .filter(route -> route.timeMs() < beforeMs && !faults.containsAll(route.faults()))
+                    .limit(ADDITION_ROUTES_PER_STEP)
+                    .forEach(route -> moves.add(route.faults()));
+        }
+        // An earlier true test would add to the counter once the additions before it are gone, so it counts too.
+        long distance = contradicting.result()
+                ? uses.stream()
+                        .filter(use -> use.timeMs() < beforeMs
+                                && use.site() != contradicting.site()
+                                && (use.result() || use.child() instanceof Child.CounterAdd))
+                        .count()
+                : test.atLeast - additions.size();
+
+        nodes.add(new Node((int) distance - test.atLeast * agreedCount, beforeMs, faults, moves));
+    }
+}
