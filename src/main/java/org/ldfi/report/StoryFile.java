@@ -5,18 +5,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.ldfi.report.map.CallGraph;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.VersionedJson;
 import org.ldfi.report.story.Story;
+import org.ldfi.report.trace.CallSite;
 
 /**
  * The content of {@code stories.json}: what the report learned from full traces, kept so that nothing runs for it twice.
  *
  * @param stories by {@link #toKey}
  */
-public record StoryFile(Map<String, Story> stories, List<CallGraph.Call> calls) {
+public record StoryFile(Map<String, Story> stories, List<CallSite> calls) {
     private static final String FILE_NAME = "stories.json";
 
     public static StoryFile read(CampaignDirectory directory) {

@@ -50,14 +50,6 @@ public final class ReportCommand extends Subcommand {
         getOut().println(ResultText.describeVerdict(report.result()));
         getOut().printf("  %-10s%s%n", "report", path.resolve(HtmlReport.FILE_NAME));
         ReportOptions.printStatuses(report, getOut());
-        return getExitCode(report);
-    }
-
-    /** Accepted findings do not fail the build, but they never hide that the search did not finish. */
-    public static int getExitCode(Report report) {
-        if (report.countUnacceptedFindings() > 0) {
-            return ExitCode.FINDINGS;
-        }
-        return report.isComplete() ? ExitCode.OK : ExitCode.INCOMPLETE;
+        return ExitCode.ofCampaign(report.result().stopReason(), report.countUnacceptedFindings());
     }
 }

@@ -10,11 +10,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
+import org.ldfi.report.trace.CallSite;
 import org.ldfi.solver.FailingSet;
 
 /** Accumulates a campaign's failing sets into a {@link ServiceMap}. */
@@ -41,15 +43,20 @@ public final class ServiceMapBuilder {
 
     public ServiceMapBuilder(CallGraph graph, Predicate<Fault> isInScope) {
         this.graph = graph;
-        for (CallGraph.Call call : graph.getCalls()) {
+        for (CallSite call : graph.getCalls()) {
             Tally tally = getTally(call.toService());
             int depth = (int) call.path().chars().filter(code -> code == '/').count();
             tally.depth = tally.depth == null ? depth : Math.min(tally.depth, depth);
             for (FaultKind kind : FaultKind.values()) {
-                tally.isInScope = tally.isInScope
-                        || isInScope.test(new Fault(kind, kind == FaultKind.CRASH ? call.instance() : call.path()));
+                boolean isOffered = kind != FaultKind.PARTITION || depth > 0;
+                tally.isInScope =
+                        tally.isInScope || (isOffered && isInScope.test(new Fault(kind, call.toSubject(kind))));
             }
-            graph.findCaller(call).ifPresent(caller -> getTally(caller).callees.add(call.toService()));
+            if (!call.callerInstance().isEmpty()) {
+                getTally(SpanNames.getServiceName(call.callerInstance()))
+                        .callees
+                        .add(call.toService());
+            }
         }
     }
 

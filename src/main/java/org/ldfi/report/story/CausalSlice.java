@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.ldfi.model.Fault;
-import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
@@ -75,19 +74,21 @@ final class CausalSlice {
     }
 
     private void explainChildren(AlignedNode node, RunNode failing) {
-        RunNode previous = null;
+        List<RunNode> shownRuns = new ArrayList<>();
         AlignedNode lastWork = null;
         for (AlignedNode child : node.children) {
             RunNode run = child.failing;
             if (run == null) {
                 continue;
             }
-            if (previous != null && isRepetition(previous, run)) {
-                selectedNodes.add(child);
-            } else if (isSignificant(child, run, node)) {
-                explainResult(child);
+            if (isSignificant(child, run, node)) {
+                if (shownRuns.stream().anyMatch(shown -> isRepetition(shown, run))) {
+                    selectedNodes.add(child);
+                } else {
+                    explainResult(child);
+                    shownRuns.add(run);
+                }
             }
-            previous = run;
             lastWork = run.callCount() > 0 ? child : lastWork;
         }
         // A step that only the failing run has, such as a fallback, is shown down to the call that it made.
@@ -129,20 +130,21 @@ final class CausalSlice {
                 && AlignedNode.isSameCall(sibling.failing, attempt);
     }
 
-    /** Returns whether {@code attempt} failed like the one before it, with no fault of its own. */
-    private static boolean isRepetition(RunNode previous, RunNode attempt) {
-        return AlignedNode.isSameCall(previous, attempt)
-                && previous.span().getResult().equals(attempt.span().getResult())
-                && previous.collectFaults()
-                        .faults()
-                        .containsAll(attempt.collectFaults().faults());
+    /** Returns whether {@code run} ended like its sibling {@code shown}, through the same faults and no other. */
+    private static boolean isRepetition(RunNode shown, RunNode run) {
+        if (!shown.span().getResult().equals(run.span().getResult())) {
+            return false;
+        }
+        List<Fault> faults = run.collectFaults().faults();
+        return (AlignedNode.isSameCall(shown, run) || !faults.isEmpty())
+                && shown.collectFaults().faults().containsAll(faults);
     }
 
-    /** Returns whether the span timed out because its child was slow, and not because a message was dropped. */
+    /** Returns whether the span timed out because its child was slow, and not through a fault of its own. */
     private static boolean hasExpired(RunNode run) {
         return (run.isCall() || run.span().getKind() instanceof SpanKind.Deadline)
                 && run.span().getResult().equals(Results.TIMEOUT)
-                && run.faults().stream().allMatch(fault -> fault.kind() == FaultKind.CRASH);
+                && run.faults().isEmpty();
     }
 
     /** Selects, among the children that ended their stages, those that lost the most time. */

@@ -1,11 +1,13 @@
 package org.ldfi.report.story;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.trace.CallSite;
 
 /** Puts a finding's cause into words. It needs no trace, so every finding has a sentence. */
 public final class CauseSentence {
@@ -27,24 +29,33 @@ public final class CauseSentence {
     }
 
     private static String describeFaults(FaultSet faults) {
-        List<String> clauses =
-                faults.faults().stream().map(CauseSentence::describeFault).toList();
-        if (clauses.size() <= 1) {
-            return clauses.isEmpty() ? "With no fault injected" : "When " + clauses.get(0);
+        List<String> downNames = new ArrayList<>();
+        List<String> clauses = new ArrayList<>();
+        for (Fault fault : faults.faults()) {
+            String subject = fault.subject();
+            String path = CallSite.getAttemptPath(fault);
+            String attempt = path.substring(path.lastIndexOf('/') + 1);
+            switch (fault.kind()) {
+                case CRASH -> downNames.add(subject);
+                case OUTAGE -> downNames.add("all of " + subject);
+                case DROP_REQUEST -> clauses.add("the request of " + attempt + " is dropped");
+                case DROP_RESPONSE -> clauses.add("the response of " + attempt + " is dropped");
+                case PARTITION -> clauses.add(subject.replaceFirst(">", " cannot reach "));
+                case CRASH_DURING -> clauses.add("the callee of " + attempt + " dies before it responds");
+                case CRASH_BEFORE ->
+                    clauses.add(
+                            "the callee of " + attempt + " dies before step " + subject.substring(path.length() + 1));
+            }
         }
-        int lastIndex = clauses.size() - 1;
-        return "When " + String.join(", ", clauses.subList(0, lastIndex)) + " and " + clauses.get(lastIndex);
+        if (!downNames.isEmpty()) {
+            clauses.add(0, joinWords(downNames) + (downNames.size() == 1 ? " is down" : " are down"));
+        }
+        return clauses.isEmpty() ? "With no fault injected" : "When " + joinWords(clauses);
     }
 
-    @SuppressWarnings("UnnecessaryDefaultInEnumSwitch") // A kind without its own wording is named by its label.
-    private static String describeFault(Fault fault) {
-        String attempt = fault.subject().substring(fault.subject().lastIndexOf('/') + 1);
-        return switch (fault.kind()) {
-            case CRASH -> fault.subject() + " is down";
-            case DROP_REQUEST -> "the request of " + attempt + " is dropped";
-            case DROP_RESPONSE -> "the response of " + attempt + " is dropped";
-            default -> fault.kind().getLabel() + " is injected at " + attempt;
-        };
+    private static String joinWords(List<String> words) {
+        int lastIndex = words.size() - 1;
+        return (lastIndex == 0 ? "" : String.join(", ", words.subList(0, lastIndex)) + " and ") + words.get(lastIndex);
     }
 
     private static String describeEffect(FindingRecord finding) {
@@ -56,7 +67,7 @@ public final class CauseSentence {
         }
         if (mechanism.startsWith(COUNT_AT_LEAST)) {
             return "counter " + cause.subject() + " reaches " + mechanism.substring(COUNT_AT_LEAST.length())
-                    + ", which is above its limit";
+                    + ", above its limit";
         }
         if (mechanism.startsWith(COUNT_BELOW)) {
             return "counter " + cause.subject() + " stays below " + mechanism.substring(COUNT_BELOW.length());

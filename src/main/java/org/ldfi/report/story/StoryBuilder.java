@@ -2,9 +2,11 @@ package org.ldfi.report.story;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.FailurePath;
+import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
@@ -35,7 +37,14 @@ final class StoryBuilder {
                     .findFirst()
                     .orElse(origin);
         }
-        StoryBuilder builder = new StoryBuilder(CausalSlice.select(root, origin, faults), origin);
+        Set<AlignedNode> selectedNodes = CausalSlice.select(root, origin, faults);
+        // If every attempt of a call failed, the cause is the step that made them, and not its last attempt.
+        AlignedNode step = origin.parent;
+        boolean isStepOrigin = origin.getSpan().getKind() instanceof SpanKind.Rpc
+                && step != null
+                && step.parent != null
+                && !step.isHandler();
+        StoryBuilder builder = new StoryBuilder(selectedNodes, isStepOrigin && step != null ? step : origin);
         return builder.buildNode(root, List.of(root));
     }
 
@@ -66,9 +75,60 @@ final class StoryBuilder {
                 describeTimeout(node.failing),
                 node.parent != null && merged.contains(origin),
                 foldedCallCount,
-                visibleChildren.stream()
+                mergeRetries(visibleChildren.stream()
                         .map(child -> buildNode(child, List.of(child)))
-                        .toList());
+                        .toList()));
+    }
+
+    /** Replaces each run of retries that have the same result, and nothing to show, with one node. */
+    private static List<Node> mergeRetries(List<Node> nodes) {
+        List<Node> merged = new ArrayList<>();
+        for (int start = 0, end = 1; start < nodes.size(); start = end++) {
+            while (end < nodes.size() && isSameRetry(nodes.get(start), nodes.get(end))) {
+                end++;
+            }
+            merged.add(end - start == 1 ? nodes.get(start) : combineRetries(nodes.subList(start, end)));
+        }
+        return merged;
+    }
+
+    private static boolean isSameRetry(Node first, Node next) {
+        return isPlainRetry(first)
+                && isPlainRetry(next)
+                && SpanNames.getCallName(first.label()).equals(SpanNames.getCallName(next.label()))
+                && Objects.requireNonNull(first.failing())
+                        .result()
+                        .equals(Objects.requireNonNull(next.failing()).result());
+    }
+
+    private static boolean isPlainRetry(Node node) {
+        return node.kind() == Kind.CALL
+                && node.passing() == null
+                && node.faults().isEmpty()
+                && node.children().isEmpty()
+                && !node.origin();
+    }
+
+    private static Node combineRetries(List<Node> retries) {
+        Node first = retries.get(0);
+        Node last = retries.get(retries.size() - 1);
+        Observation start = Objects.requireNonNull(first.failing());
+        return new Node(
+                Kind.CALL,
+                first.label() + " to "
+                        + last.label()
+                                .substring(SpanNames.getCallName(last.label()).length()),
+                "",
+                new Observation(
+                        start.result(),
+                        start.startMs(),
+                        Objects.requireNonNull(last.failing()).endMs()),
+                null,
+                List.of(),
+                retries.size() + " retries",
+                false,
+                retries.stream().mapToInt(Node::foldedCallCount).sum(),
+                List.of());
     }
 
     private void collectVisibleChildren(AlignedNode node, List<AlignedNode> visible, List<AlignedNode> merged) {
@@ -145,10 +205,10 @@ final class StoryBuilder {
             return "";
         }
         RunNode handler = run.children().get(0);
-        return run.faults().isEmpty() && rpc.timeoutMs() > 0
+        return run.faults().isEmpty() && rpc.timeoutMs() > 0 && !InjectionPoints.isTombstone(handler.span())
                 ? "needed " + (handler.getDurationMs() + 2 * rpc.latencyMs()) + " ms, timeout is " + rpc.timeoutMs()
                         + " ms"
-                : "the callee finished with " + handler.span().getResult();
+                : "the handler's result was " + handler.span().getResult();
     }
 
     private static @Nullable Observation toObservation(@Nullable RunNode run) {

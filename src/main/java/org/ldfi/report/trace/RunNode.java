@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.ldfi.model.Fault;
-import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
@@ -12,27 +11,28 @@ import org.ldfi.model.TraceNode;
 /**
  * A span with its children and the faults injected at it.
  *
- * @param path the attempt path of this span or, if it is not an {@code rpc}, of the nearest one above it
+ * @param site this span's attempt or, if it is not an {@code rpc}, the nearest one above it
  * @param callCount the {@code rpc} spans in this subtree
  */
-public record RunNode(TraceNode span, String path, List<Fault> faults, List<RunNode> children, int callCount) {
+public record RunNode(TraceNode span, CallSite site, List<Fault> faults, List<RunNode> children, int callCount) {
     /** Deeper spans are omitted. This bounds the recursion here and the nesting of the JSON that holds a story. */
     private static final int MAX_DEPTH = 200;
 
     /** Indexes the trace that a run of {@code faults} gave. */
     public static RunNode build(TraceNode root, FaultSet faults) {
-        return buildSubtree(root, "", faults, 0);
+        return buildSubtree(root, new CallSite("", "", ""), faults, 0);
     }
 
-    private static RunNode buildSubtree(TraceNode span, String parentPath, FaultSet faults, int depth) {
-        String path = parentPath;
+    private static RunNode buildSubtree(TraceNode span, CallSite parentSite, FaultSet faults, int depth) {
+        CallSite site = parentSite;
         List<Fault> injectedFaults = new ArrayList<>(0);
         int callCount = 0;
         if (span.getKind() instanceof SpanKind.Rpc rpc) {
-            path = parentPath.isEmpty() ? span.getName() : parentPath + "/" + span.getName();
+            String path = parentSite.path().isEmpty() ? span.getName() : parentSite.path() + "/" + span.getName();
+            site = new CallSite(path, parentSite.instance(), rpc.instance());
             callCount++;
             for (Fault fault : faults.faults()) {
-                if (fault.subject().equals(fault.kind() == FaultKind.CRASH ? rpc.instance() : path)) {
+                if (site.isAffectedBy(fault)) {
                     injectedFaults.add(fault);
                 }
             }
@@ -40,12 +40,12 @@ public record RunNode(TraceNode span, String path, List<Fault> faults, List<RunN
         List<RunNode> children = new ArrayList<>();
         if (depth < MAX_DEPTH) {
             for (TraceNode childSpan : span.getChildren()) {
-                RunNode child = buildSubtree(childSpan, path, faults, depth + 1);
+                RunNode child = buildSubtree(childSpan, site, faults, depth + 1);
                 children.add(child);
                 callCount += child.callCount();
             }
         }
-        return new RunNode(span, path, injectedFaults, children, callCount);
+        return new RunNode(span, site, injectedFaults, children, callCount);
     }
 
     public boolean isCall() {

@@ -31,7 +31,8 @@ class ServiceMapView {
   constructor(services) {
     this.services = services
       .map(service => ({...service, tolerance: classifyTolerance(service)}))
-      .sort((left, right) => left.tolerance.rank - right.tolerance.rank);
+      .sort((left, right) => left.tolerance.rank - right.tolerance.rank
+        || right.origin_finding_ids.length - left.origin_finding_ids.length);
     this.tilesByName = new Map(this.services.map(service => [service.name, this.createTile(service)]));
     this.edges = createSvgElement('svg', {class: 'call-edges'});
     this.details = createElement('div.service-details', {},
@@ -45,8 +46,9 @@ class ServiceMapView {
   }
 
   createTile(service) {
-    const isCompact = this.services.length > MAX_NAMED_SERVICE_COUNT && service.failing_set_count === 0;
-    return createElement(`button.service.${service.tolerance.className}.${isCompact ? 'compact' : ''}`, {
+    const isOrigin = service.origin_finding_ids.length > 0;
+    const isCompact = this.services.length > MAX_NAMED_SERVICE_COUNT && service.failing_set_count === 0 && !isOrigin;
+    return createElement(`button.service.${service.tolerance.className}.${isCompact ? 'compact' : ''}.${isOrigin ? 'origin' : ''}`, {
       type: 'button',
       title: `${service.name}: tolerates ${service.tolerance.text}`,
       click: () => this.selectService(service),
@@ -96,7 +98,9 @@ class ServiceMapView {
       createElement(`span.${members[0].tolerance.className}`, {}, createElement('i', {}), `${text} (${formatNumber(members.length)})`));
     return createElement('div.card', {},
       createElement('div.toolbar', {},
-        createElement('div.legend', {}, createElement('b', {}, 'Tolerates'), legend),
+        createElement('div.legend', {}, createElement('b', {}, 'Tolerates'), legend,
+          this.services.some(service => service.origin_finding_ids.length > 0)
+            && createElement('span.accent', {}, createElement('i.dot', {}), 'its code holds a cause')),
         createElement('input', {
           type: 'search',
           placeholder: 'Find a service',
@@ -122,7 +126,7 @@ function renderHardening(view, failingSetCount) {
   return ranked.length > 0 && createElement('div.card.scroll', {}, createElement('table.hardening', {},
     createElement('thead', {}, createElement('tr', {}, headers.map(header => createElement('th', {}, header)))),
     createElement('tbody', {}, ranked.map(service => createElement('tr', {},
-      createElement('td', {}, createElement(`button.service.${service.tolerance.className}`,
+      createElement('td', {}, createElement(`button.service.${service.tolerance.className}.${service.origin_finding_ids.length > 0 ? 'origin' : ''}`,
         {type: 'button', click: () => showService(service)}, service.name)),
       createElement('td', {}, createElement('b', {}, String(countFindings(service)))),
       createElement('td', {}, createFindingLinks(service.origin_finding_ids)),
@@ -138,7 +142,7 @@ function renderServices({service_map: map}) {
   }
   const view = new ServiceMapView(map.services);
   const description = `${formatCount(map.services.length, 'service')} seen. One tolerates n faults if no minimal failing set of `
-    + 'n or fewer crashes it or drops a message of a call to it.';
+    + 'size n or less has a fault in it or in a call to it.';
   return createSection('services', 'Services', description,
     map.unattributed_fault_count > 0 && createElement('p.callout', {},
       `No trace shows the callee of ${formatCount(map.unattributed_fault_count, 'fault')} of the failing sets, so the map `
