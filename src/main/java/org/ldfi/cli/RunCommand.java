@@ -64,9 +64,8 @@ final class RunCommand extends Subcommand {
                     checkTargetIsUnchanged(directory, submission.probe());
                 }
                 // The reports then take a slow target's traces from the campaign, and run nothing again.
-                TargetProvider.Factory targets = spec.runsCommands()
-                        ? () -> reportOptions.getRecorder().wrapTarget(factory.openTarget())
-                        : factory::openTarget;
+                TargetProvider.Factory targets =
+                        spec.runsCommands() ? reportOptions.attachFactory(factory)::get : factory::openTarget;
                 try (EmbeddedCluster cluster = EmbeddedCluster.open(
                         directory.getPath().resolve(STATE_DIRECTORY), workerCount, pinnedTarget -> targets)) {
                     CampaignClient client = new CampaignClient(cluster.getClient());

@@ -42,12 +42,16 @@ final class DirectoryTraces {
             return action.apply(TraceSource.ofUnavailableTarget("the target does not start (" + e.getMessage() + ")"));
         }
         try (factory) {
-            // The campaign's worker count is the load that the user allowed on the target.
-            int concurrency = Math.min(
-                    Math.min(directory.readManifest().options().workerCount(), MAX_CONCURRENCY),
-                    factory.getMaxConcurrency().orElse(MAX_CONCURRENCY));
-            return action.apply(
-                    TraceSource.ofTargets(factory::openTarget, Math.max(1, concurrency), !spec.runsCommands()));
+            return action.apply(createSource(directory, factory, !spec.runsCommands()));
         }
+    }
+
+    static TraceSource createSource(CampaignDirectory directory, TargetFactory factory, boolean isEmulated) {
+        // The campaign's worker count is the load that the user allowed on the target.
+        int workerCount = directory.readManifest().options().workerCount();
+        int concurrency = Math.min(
+                Math.min(workerCount, MAX_CONCURRENCY),
+                factory.getMaxConcurrency().orElse(MAX_CONCURRENCY));
+        return TraceSource.ofTargets(factory::openTarget, Math.max(1, concurrency), isEmulated);
     }
 }

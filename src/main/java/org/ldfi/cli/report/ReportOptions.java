@@ -8,9 +8,12 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
+import org.ldfi.model.Target;
 import org.ldfi.report.Report;
 import org.ldfi.report.ReportBuilder;
 import org.ldfi.report.compare.Acceptance;
@@ -27,6 +30,7 @@ import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.TraceRecorder;
 import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.target.TargetFactory;
 import picocli.CommandLine.Option;
 
 /** The options of every command that writes a campaign's reports. */
@@ -44,6 +48,7 @@ public final class ReportOptions {
     private @Nullable Path acceptedFile;
 
     private final TraceRecorder recorder = new TraceRecorder();
+    private @Nullable TargetFactory attachedFactory;
 
     /** Reads both inputs, so that a mistake in them is reported before a campaign starts. */
     public void validate(Path outputPath) {
@@ -67,16 +72,22 @@ public final class ReportOptions {
                 : WarmStart.selectExperiments(CampaignDirectory.open(baselinePath), options);
     }
 
-    /** Returns the recorder in which a campaign that runs in this process should wrap its slow targets. */
-    public TraceRecorder getRecorder() {
-        return recorder;
+    /**
+     * Returns the targets for a campaign that runs in this process. The reports take their traces from these targets
+     * and, if one is missing, from {@code factory}, which must stay open: a second copy of its services may not start.
+     */
+    public Supplier<Target> attachFactory(TargetFactory factory) {
+        attachedFactory = factory;
+        return () -> recorder.wrapTarget(factory.openTarget());
     }
 
     /** Writes the reports of a campaign that has just ended. After a budget or a cancellation, no command runs again. */
     public Report writeReports(CampaignDirectory directory) {
         boolean mayRunCommands = directory.readResult().stopReason() == StopReason.COMPLETE;
-        return DirectoryTraces.useSource(
-                directory, mayRunCommands, source -> writeReports(directory, source.withRecorder(recorder)));
+        Function<TraceSource, Report> writer = source -> writeReports(directory, source.withRecorder(recorder));
+        return attachedFactory != null && mayRunCommands
+                ? writer.apply(DirectoryTraces.createSource(directory, attachedFactory, false))
+                : DirectoryTraces.useSource(directory, mayRunCommands, writer);
     }
 
     Report writeReports(CampaignDirectory directory, TraceSource source) {

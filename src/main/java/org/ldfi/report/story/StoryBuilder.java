@@ -205,7 +205,10 @@ final class StoryBuilder {
             return "";
         }
         RunNode handler = run.children().get(0);
-        return run.faults().isEmpty() && rpc.timeoutMs() > 0 && !InjectionPoints.isTombstone(handler.span())
+        if (InjectionPoints.isTombstone(handler.span())) {
+            return "the callee died";
+        }
+        return run.faults().isEmpty() && rpc.timeoutMs() > 0
                 ? "needed " + (handler.getDurationMs() + 2 * rpc.latencyMs()) + " ms, timeout is " + rpc.timeoutMs()
                         + " ms"
                 : "the handler's result was " + handler.span().getResult();
