@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.mesh.generator.HostileMeshGenerator;
@@ -67,10 +68,9 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
                 answers.assertEqualSets(search);
             }
         });
-        if (opacity == Opacity.TRANSPARENT) {
-            assertThat(search.getNotices())
-                    .as("notices about a target that keeps every promise")
-                    .isEmpty();
+        if (opacity != Opacity.UNSTRUCTURED && opacity != Opacity.SOMETIMES_OPAQUE_SPANS) {
+            // A needless fall-back gives the right answer too, and would hide the error that caused it.
+            assertThat(listBrokenPromises(search)).as("broken promises of a target that keeps them").isEmpty();
         }
         assertThat(search.getStatus())
                 .as("status with notices %s", search.getNotices())
@@ -97,7 +97,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
                 .isEqualTo(Search.Status.COMPLETE);
         SearchAssertions.assertAnswerFitsRuns(search);
         SearchAssertions.assertFindingsReplay(search, target);
-        if (search.getNotices().isEmpty()) {
+        if (listBrokenPromises(search).isEmpty()) {
             return new Summary(search.getExperimentCount(), 0, 0, false, false);
         }
         OracleAnswers answers = new OracleAnswers(target, options);
@@ -110,13 +110,26 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         return summarizeSearch(search, answers);
     }
 
+    private static List<String> listBrokenPromises(Search search) {
+        return search.getNotices().stream().filter(notice -> !notice.contains("split the request classes")).toList();
+    }
+
     private Summary summarizeSearch(Search search, OracleAnswers answers) {
         return new Summary(
                 search.getExperimentCount(),
                 answers.getExperimentCount(),
                 answers.getSetCount(),
                 search.getMode() != options.mode(),
-                !search.getNotices().isEmpty());
+                !listBrokenPromises(search).isEmpty());
+    }
+
+    /** Applies {@code check} to this case, and adds the case's description to a failure. */
+    public Summary checkAndDescribe(Function<DifferentialCase, Summary> check) {
+        try {
+            return check.apply(this);
+        } catch (RuntimeException | AssertionError failure) {
+            throw new AssertionError(failure + "\n" + describeCase(), failure);
+        }
     }
 
     /** Returns the seed, the options and the mesh file. */

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.target.meshfile.MeshFile;
 
 class DifferentialTest {
     private static final int CASE_COUNT = 2000;
@@ -13,21 +18,40 @@ class DifferentialTest {
     void searchEqualsTheOracleOnHostileMeshes() {
         List<DifferentialCase.Summary> summaries = LongStream.range(0, CASE_COUNT)
                 .parallel()
-                .mapToObj(seed -> checkCase(DifferentialCase.generateCase(seed)))
+                .mapToObj(seed -> DifferentialCase.generateCase(seed).checkAndDescribe(DifferentialCase::checkCase))
                 .toList();
 
-        assertThat(summaries.stream()
-                        .filter(summary -> summary.failingSetCount() > 0)
-                        .count())
+        assertThat(summaries.stream().filter(summary -> summary.failingSetCount() > 0).count())
                 .as("cases with a failing set")
                 .isGreaterThan(CASE_COUNT / 2);
     }
 
-    private static DifferentialCase.Summary checkCase(DifferentialCase differentialCase) {
-        try {
-            return differentialCase.checkCase();
-        } catch (RuntimeException | AssertionError failure) {
-            throw new AssertionError(failure + "\n" + differentialCase.describeCase(), failure);
-        }
+    /** A fault on the disk fails the export for one device only, and the span of that test is lost with the export. */
+    @ParameterizedTest
+    @EnumSource(SearchOptions.Mode.class)
+    void aRunThatLosesItsAttributeTestStandsForNoOtherRequest(SearchOptions.Mode mode) {
+        Mesh mesh = MeshFile.parse("""
+                version: 1
+                requests: [{device: tv}, {device: phone}]
+                entry: {call: gateway.get}
+                telemetry:
+                  exports:
+                    - services: [collector]
+                      step: {name: export, call: collector.put}
+                services:
+                  gateway: {endpoints: {get: {}}}
+                  standby: {endpoints: {put: {}}}
+                  disk: {endpoints: {put: {}}}
+                  collector:
+                    endpoints:
+                      put:
+                        steps:
+                          - call: disk.put
+                            timeout_ms: 10
+                            fallback: {call: standby.put, when: {attribute: device, in: [tv]}, map: {ok: error}}
+                """, "test mesh");
+        SearchOptions options = new OptionsBuilder(mesh.requests(), 1).setMode(mode).setAuditCount(0).build();
+
+        new DifferentialCase(1, mesh, options, Opacity.TRANSPARENT).checkCase();
     }
 }

@@ -69,36 +69,6 @@ class WholeRunStrategyTest {
     }
 
     @Test
-    void aRunThatLosesItsAttributeTestStandsForNoOtherRequest() {
-        Target target = createTarget("""
-                version: 1
-                entry: {call: gateway.get}
-                telemetry:
-                  exports:
-                    - services: [collector]
-                      step: {name: export, call: collector.put}
-                services:
-                  gateway: {endpoints: {get: {}}}
-                  standby: {endpoints: {put: {}}}
-                  disk: {endpoints: {put: {}}}
-                  collector:
-                    endpoints:
-                      put:
-                        steps:
-                          - call: disk.put
-                            timeout_ms: 10
-                            fallback: {call: standby.put, when: {attribute: device, in: [tv]}, map: {ok: error}}
-                """);
-
-        Search search = runSearch(target, createOptions(1));
-
-        assertThat(search.streamFailingSets(1, 2).map(set -> set.faults().toString()))
-                .contains("crash:disk.0");
-        assertThat(search.streamFailingSets(1, 1).map(set -> set.faults().toString()))
-                .doesNotContain("crash:disk.0");
-    }
-
-    @Test
     void keepsABoundedWindowAndSmallObservationsOverManyCandidates() throws InterruptedException {
         Mesh mesh = ExampleFiles.readMesh("playback-small");
         Emulator emulator = new Emulator(mesh);
