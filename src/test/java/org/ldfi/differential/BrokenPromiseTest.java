@@ -36,7 +36,10 @@ class BrokenPromiseTest {
         Emulator emulator = new Emulator(EXAMPLE);
         AtomicInteger runCount = new AtomicInteger();
 
-        Search search = runSearch(mode, experiment -> EvidenceEdits.withVersion(emulator.run(experiment), runCount.incrementAndGet() < 5 ? "old" : "new"));
+        Search search = runSearch(
+                mode,
+                experiment -> EvidenceEdits.withVersion(
+                        emulator.run(experiment), runCount.incrementAndGet() < 5 ? "old" : "new"));
 
         assertThat(search.getStatus()).isEqualTo(Search.Status.NONDETERMINISTIC);
         assertThat(search.getCompleteSize()).isEqualTo(-1);
@@ -51,7 +54,8 @@ class BrokenPromiseTest {
         Search search = runSearch(mode, experiment -> {
             Evidence evidence = emulator.run(experiment);
             String group = "run-" + runCount.incrementAndGet();
-            return EvidenceEdits.editSpans(evidence, span -> span.parent() == Span.NO_PARENT ? EvidenceEdits.withGroup(span, group) : span);
+            return EvidenceEdits.editSpans(
+                    evidence, span -> span.parent() == Span.NO_PARENT ? EvidenceEdits.withGroup(span, group) : span);
         });
 
         assertThat(search.getStatus()).isEqualTo(Search.Status.NONDETERMINISTIC);
@@ -59,7 +63,8 @@ class BrokenPromiseTest {
     }
 
     private static Search runSearch(SearchOptions.Mode mode, Target target) {
-        Search search = new Search(new OptionsBuilder(EXAMPLE.requests(), 2).setMode(mode).build(), Search.UNLIMITED_EXPERIMENTS);
+        Search search = new Search(
+                new OptionsBuilder(EXAMPLE.requests(), 2).setMode(mode).build(), Search.UNLIMITED_EXPERIMENTS);
         new SimulatedCampaign(search, () -> target, 1).runToEnd(unused -> {});
         return search;
     }

@@ -70,7 +70,9 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         });
         if (opacity != Opacity.UNSTRUCTURED && opacity != Opacity.SOMETIMES_OPAQUE_SPANS) {
             // A needless fall-back gives the right answer too, and would hide the error that caused it.
-            assertThat(listBrokenPromises(search)).as("broken promises of a target that keeps them").isEmpty();
+            assertThat(listBrokenPromises(search))
+                    .as("broken promises of a target that keeps them")
+                    .isEmpty();
         }
         assertThat(search.getStatus())
                 .as("status with notices %s", search.getNotices())
@@ -111,7 +113,9 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
     }
 
     private static List<String> listBrokenPromises(Search search) {
-        return search.getNotices().stream().filter(notice -> !notice.contains("split the request classes")).toList();
+        return search.getNotices().stream()
+                .filter(notice -> !notice.contains("split the request classes"))
+                .toList();
     }
 
     private Summary summarizeSearch(Search search, OracleAnswers answers) {

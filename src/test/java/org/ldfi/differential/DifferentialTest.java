@@ -21,7 +21,9 @@ class DifferentialTest {
                 .mapToObj(seed -> DifferentialCase.generateCase(seed).checkAndDescribe(DifferentialCase::checkCase))
                 .toList();
 
-        assertThat(summaries.stream().filter(summary -> summary.failingSetCount() > 0).count())
+        assertThat(summaries.stream()
+                        .filter(summary -> summary.failingSetCount() > 0)
+                        .count())
                 .as("cases with a failing set")
                 .isGreaterThan(CASE_COUNT / 2);
     }
@@ -50,7 +52,10 @@ class DifferentialTest {
                             timeout_ms: 10
                             fallback: {call: standby.put, when: {attribute: device, in: [tv]}, map: {ok: error}}
                 """, "test mesh");
-        SearchOptions options = new OptionsBuilder(mesh.requests(), 1).setMode(mode).setAuditCount(0).build();
+        SearchOptions options = new OptionsBuilder(mesh.requests(), 1)
+                .setMode(mode)
+                .setAuditCount(0)
+                .build();
 
         new DifferentialCase(1, mesh, options, Opacity.TRANSPARENT).checkCase();
     }
