@@ -1,7 +1,7 @@
 package org.ldfi.model;
 
 /**
- * The origin of a failure. Fault sets with equal causes are one finding, whose id is a digest of these fields.
+ * The origin of a failure. Fault sets whose causes differ at most in {@code kind} are one finding.
  *
  * @param kind {@link Outcome#VIOLATION} or {@link Outcome#MISSING_EVIDENCE}
  * @param service the service in which the failing result originated, or empty for the client

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
@@ -21,7 +22,6 @@ final class FindingGroup {
             .thenComparingLong(sample -> sample.experiment().seed())
             .thenComparingInt(Sample::requestIndex);
 
-    private final Cause cause;
     private final String id;
     private final int confirmCount;
     private final Int2LongOpenHashMap setCountsByScopeId = new Int2LongOpenHashMap();
@@ -31,9 +31,8 @@ final class FindingGroup {
 
     private @Nullable Sample confirmedSample;
 
-    FindingGroup(Cause cause, int confirmCount) {
-        this.cause = cause;
-        this.id = Finding.computeId(cause);
+    FindingGroup(String id, int confirmCount) {
+        this.id = id;
         this.confirmCount = Math.max(1, confirmCount);
     }
 
@@ -87,15 +86,12 @@ final class FindingGroup {
         return confirmedSample;
     }
 
-    Cause getCause() {
-        return cause;
-    }
-
     String getId() {
         return id;
     }
 
     Finding createFinding(Sample sample, Judgement judgement, FailingSetTable sets) {
+        Cause cause = Objects.requireNonNull(judgement.cause());
         long faultSetCount = 0;
         BitSet affectedRequests = new BitSet();
         for (Int2LongMap.Entry entry : setCountsByScopeId.int2LongEntrySet()) {

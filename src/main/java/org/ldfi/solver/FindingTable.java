@@ -3,7 +3,10 @@ package org.ldfi.solver;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
 import org.ldfi.solver.FindingGroup.Sample;
 
 /** Groups the reported failing sets by cause, and tracks the runs that confirm each group. */
@@ -24,28 +29,34 @@ final class FindingTable {
 
     private final SearchOptions options;
     private final ExperimentTable experiments;
+    private final FaultSetTable faultSets;
     private final FailingSetTable sets;
-    private final Interner<Cause> causes = new Interner<>();
+    private final Map<Cause, String> findingIdsByCause = new HashMap<>();
+    private final Interner<String> findingIds = new Interner<>();
     private final List<FindingGroup> groups = new ArrayList<>();
     private final List<Selection> newSelections = new ArrayList<>();
     private final Int2ObjectOpenHashMap<Selection> awaitedSelectionsByRow = new Int2ObjectOpenHashMap<>();
     private @Nullable Experiment refutedExperiment;
+    private @Nullable Sample misgroupedSample;
 
     FindingTable(SearchOptions options, FaultSetTable faultSets, ExperimentTable experiments) {
         this.options = options;
         this.experiments = experiments;
+        this.faultSets = faultSets;
         this.sets = new FailingSetTable(faultSets);
     }
 
     void addSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
-        int groupId = causes.internValue(cause);
+        addSet(seed, requests, faults, getFindingId(cause), round);
+    }
+
+    private void addSet(long seed, BitSet requests, FaultSet faults, String findingId, int round) {
+        int groupId = findingIds.internValue(findingId);
         if (groupId == groups.size()) {
-            groups.add(new FindingGroup(cause, options.confirmCount()));
+            groups.add(new FindingGroup(findingId, options.confirmCount()));
         }
         FindingGroup group = groups.get(groupId);
-        int requestIndex = requests.nextSetBit(0);
-        Sample sample =
-                new Sample(new Experiment(seed, options.requests().get(requestIndex), faults), requestIndex, round);
+        Sample sample = new Sample(createExperiment(seed, requests, faults), requests.nextSetBit(0), round);
         if (group.addSet(sets.addSet(seed, requests, faults, groupId), sample)) {
             newSelections.add(new Selection(group, sample));
         }
@@ -75,8 +86,14 @@ final class FindingTable {
         if (selection == null || !experiments.hasResult(row)) {
             return;
         }
-        if (!selection.group().getCause().equals(experiments.getJudgement(row).cause())) {
-            refutedExperiment = selection.sample().experiment();
+        Cause cause = experiments.getJudgement(row).cause();
+        if (cause == null || !selection.group().getId().equals(getFindingId(cause))) {
+            if (cause != null && cause.kind() == Outcome.MISSING_EVIDENCE) {
+                // Lineage predicts spans that a run may lose, so this set fails as predicted but shows another origin.
+                misgroupedSample = selection.sample();
+            } else {
+                refutedExperiment = selection.sample().experiment();
+            }
             return;
         }
         boolean isReproduced = experiments.isReproduced(row);
@@ -84,6 +101,25 @@ final class FindingTable {
         if (isReproduced) {
             awaitedSelectionsByRow.remove(row);
         }
+    }
+
+    boolean hasMisgroupedSet() {
+        return misgroupedSample != null;
+    }
+
+    /** Returns a new table in which each set that ran with missing evidence has the cause of its run. */
+    FindingTable regroupSets() {
+        int round = Objects.requireNonNull(misgroupedSample).round() + 1;
+        FindingTable table = new FindingTable(options, faultSets, experiments);
+        for (int row = 0; row < sets.size(); row++) {
+            FailingSet set = createFailingSet(row);
+            Judgement judgement = experiments.findJudgement(createExperiment(set.seed(), set.requests(), set.faults()));
+            Cause cause = judgement == null ? null : judgement.cause();
+            String findingId =
+                    cause != null && cause.kind() == Outcome.MISSING_EVIDENCE ? getFindingId(cause) : set.findingId();
+            table.addSet(set.seed(), set.requests(), set.faults(), findingId, round);
+        }
+        return table;
     }
 
     /** Returns a reported set that ran and did not fail with its reported cause, or null. */
@@ -125,11 +161,18 @@ final class FindingTable {
         return sets.sortRows(rows).mapToObj(this::createFailingSet);
     }
 
+    private String getFindingId(Cause cause) {
+        return findingIdsByCause.computeIfAbsent(cause, Finding::computeId);
+    }
+
+    private Experiment createExperiment(long seed, BitSet requests, FaultSet faults) {
+        return new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults);
+    }
+
     private FailingSet createFailingSet(int row) {
         FailingSetTable.Scope scope = sets.getScopeOfRow(row);
         FaultSet faults = sets.getFaults(row);
-        Experiment experiment = new Experiment(
-                scope.seed(), options.requests().get(scope.requests().nextSetBit(0)), faults);
+        Experiment experiment = createExperiment(scope.seed(), scope.requests(), faults);
         boolean predicted = !experiments.hasResult(experiments.findRow(experiment));
         return new FailingSet(
                 scope.seed(),

@@ -301,6 +301,10 @@ public final class Search {
             return;
         }
         findings.requestConfirmations(this::requestConfirmation);
+        if (findings.hasMisgroupedSet()) {
+            findings = findings.regroupSets();
+            findings.requestConfirmations(this::requestConfirmation);
+        }
         Experiment refuted = findings.getRefutedExperiment();
         if (refuted != null && fallBackReason == null) {
             fallBackReason = describeExperiment(refuted) + " did not fail as its lineage predicted";

@@ -145,7 +145,7 @@ class SearchTest {
 
             assertThat(search.getFindings())
                     .containsExactly(new Finding(
-                            "e76ee39fde1b", CAUSE, createExperiment("b"), 0, FAILURE, 5, createAllRequests()));
+                            "0c391858c086", CAUSE, createExperiment("b"), 0, FAILURE, 5, createAllRequests()));
         }
     }
 
@@ -171,6 +171,19 @@ class SearchTest {
         assertThat(search.getMode()).isEqualTo(SearchOptions.Mode.WHOLE_RUN);
         assertThat(search.getNotices()).singleElement().asString().contains("did not fail as its lineage predicted");
         assertThat(getOpenRuns()).extracting(run -> run.experiment().faults()).containsExactly(FaultSet.EMPTY);
+    }
+
+    @Test
+    void aPredictedSetThatLosesItsEvidenceMovesToTheFindingOfItsRun() {
+        Cause exportCause = new Cause(Outcome.MISSING_EVIDENCE, "", "export", "no attempt succeeded");
+        reportSets("a", "b");
+        getOpenRuns()
+                .forEach(run -> applyJudgement(run, new Judgement(exportCause.kind(), "lost", 5, exportCause, "v1")));
+        failOpenRuns();
+
+        assertThat(search.getFindings()).extracting(Finding::cause).containsExactly(exportCause, CAUSE);
+        assertThat(search.getFindings()).extracting(Finding::faultSetCount).containsExactly(1L, 1L);
+        assertThat(search.getNotices()).isEmpty();
     }
 
     @Test
