@@ -3,10 +3,17 @@ package org.ldfi.cli;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.cluster.client.RemoteCluster;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.TargetRegistry;
+import org.ldfi.report.store.CampaignManifest;
+import org.ldfi.target.TargetSpec;
 
 /** A client of the cluster whose connection file is in a directory. */
 final class ClusterConnection implements AutoCloseable {
@@ -25,6 +32,23 @@ final class ClusterConnection implements AutoCloseable {
 
     CampaignClient getClient() {
         return client;
+    }
+
+    /** Returns the registered target {@code name}, if this machine's copy of the cluster directory has it. */
+    Optional<TargetSpec> findRegisteredSpec(String name) {
+        return new TargetRegistry(new ClusterDirectory(directory)).findSpec(name);
+    }
+
+    /** Returns the manifest of {@code definition}, with a registered target's specification so that replay works. */
+    CampaignManifest createManifest(CampaignDefinition definition) {
+        PinnedTarget target = definition.getTarget();
+        String specification = target.getSpecification().isEmpty()
+                ? findRegisteredSpec(target.getName())
+                        .filter(spec -> spec.computeDigest().equals(target.getDigest()))
+                        .map(TargetSpec::toJson)
+                        .orElse("")
+                : target.getSpecification();
+        return Manifests.createManifest(definition, specification);
     }
 
     /** Shows a campaign's progress until it ends, however long the cluster is without a leader. */

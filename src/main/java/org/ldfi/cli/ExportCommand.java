@@ -31,8 +31,7 @@ final class ExportCommand extends Subcommand {
                 throw new IncompleteException("campaign " + campaignId + " is still running; wait for it or cancel it");
             }
             CampaignDefinition definition = client.getDefinition(campaignId);
-            try (CampaignDirectoryWriter writer =
-                    outputOptions.openWriter(Manifests.createManifest(definition, null))) {
+            try (CampaignDirectoryWriter writer = outputOptions.openWriter(cluster.createManifest(definition))) {
                 if (!writer.getManifest().submissionKey().equals(definition.getSubmissionKey())) {
                     throw new InputException(writer.getDirectory().getPath()
                             + ": the directory holds another campaign with the same options; choose another --output");

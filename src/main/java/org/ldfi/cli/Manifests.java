@@ -1,7 +1,6 @@
 package org.ldfi.cli;
 
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.report.store.CampaignManifest;
@@ -12,15 +11,20 @@ import org.ldfi.target.TargetSpec;
 final class Manifests {
     private Manifests() {}
 
-    /** @param registeredSpec the specification of a registered target, if this client can read it */
-    static CampaignManifest createManifest(CampaignDefinition definition, @Nullable TargetSpec registeredSpec) {
+    /** Returns a manifest that pins {@code specification}, which is empty if this client cannot read it. */
+    static CampaignManifest createManifest(CampaignDefinition definition, String specification) {
         PinnedTarget target = definition.getTarget();
         return new CampaignManifest(
                 computeIdentity(definition),
                 definition.getSubmissionKey(),
                 target.getName(),
-                registeredSpec == null ? target.getSpecification() : registeredSpec.toJson(),
+                specification,
                 SolverCodec.decodeOptions(definition.getSearchOptions()));
+    }
+
+    /** Returns whether the target's digest covers its behaviour, as a mesh's does and a command's does not. */
+    static boolean isPinnedByContent(String specification) {
+        return !specification.isEmpty() && !TargetSpec.fromJson(specification).runsCommands();
     }
 
     /** Leaves out what a resumed run may change: budgets, the worker count, the warm start and a mesh's file name. */
@@ -31,12 +35,10 @@ final class Manifests {
                 .setSearchOptions(definition.getSearchOptions().toBuilder()
                         .clearWorkerCount()
                         .clearWarmStart());
-        if (target.getSpecification().isEmpty()) {
-            identity.getTargetBuilder().setName(target.getName());
-        } else if (TargetSpec.fromJson(target.getSpecification()).runsCommands()) {
-            identity.setTarget(target);
-        } else {
+        if (isPinnedByContent(target.getSpecification())) {
             identity.getTargetBuilder().setDigest(target.getDigest());
+        } else {
+            identity.setTarget(target);
         }
         return UUID.nameUUIDFromBytes(identity.build().toByteArray()).toString();
     }

@@ -65,8 +65,9 @@ final class OutputOptions {
         }
     }
 
+    /** Only a mesh resumes unasked: the user may have interrupted a command in order to change its code. */
     private static boolean holdsInterruptedRun(Path candidate, CampaignManifest manifest) {
-        if (!CampaignDirectory.holdsCampaign(candidate)) {
+        if (!CampaignDirectory.holdsCampaign(candidate) || !Manifests.isPinnedByContent(manifest.targetSpec())) {
             return false;
         }
         CampaignDirectory directory = CampaignDirectory.open(candidate);

@@ -58,7 +58,7 @@ final class RunCommand extends Subcommand {
                     spec, factory, workerCount, reportOptions::readWarmStart, getErr());
             CampaignDefinition definition = submission.definition();
             try (CampaignDirectoryWriter writer =
-                    outputOptions.openWriter(Manifests.createManifest(definition, null))) {
+                    outputOptions.openWriter(Manifests.createManifest(definition, spec.toJson()))) {
                 CampaignDirectory directory = writer.getDirectory();
                 if (spec.runsCommands() && directory.hasResult()) {
                     checkTargetIsUnchanged(directory, submission.probe());
@@ -81,9 +81,8 @@ final class RunCommand extends Subcommand {
         try (ClusterConnection cluster = new ClusterConnection(directory)) {
             CampaignDefinition definition = submissionOptions.createClusterDefinition(
                     cluster, outputOptions.getReportOptions()::readWarmStart, getErr());
-            try (CampaignDirectoryWriter writer =
-                    outputOptions.openWriter(Manifests.createManifest(definition, null))) {
-                if (definition.getTarget().getSpecification().isEmpty()
+            try (CampaignDirectoryWriter writer = outputOptions.openWriter(cluster.createManifest(definition))) {
+                if (!Manifests.isPinnedByContent(writer.getManifest().targetSpec())
                         && writer.getDirectory().hasResult()) {
                     checkTargetIsUnchanged(writer.getDirectory(), null);
                 }

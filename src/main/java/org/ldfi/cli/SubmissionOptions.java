@@ -2,6 +2,7 @@ package org.ldfi.cli;
 
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -88,8 +89,25 @@ final class SubmissionOptions {
         if (targetOptions.findSpec() != null) {
             throw new InputException("more than one target is given: --target " + registeredName + " and another");
         }
-        SearchOptions options = createOptions(List.of(Request.EMPTY), countSlots(cluster), warmStart);
-        return createDefinition(options, PinnedTarget.newBuilder().setName(registeredName));
+        PinnedTarget.Builder target = PinnedTarget.newBuilder().setName(registeredName);
+        Optional<TargetSpec> spec = cluster.findRegisteredSpec(registeredName);
+        if (spec.isEmpty() && !requestsOption.isGiven()) {
+            throw new InputException("target '" + registeredName + "' is not registered in this machine's cluster"
+                    + " directory; register it here too or, if only the workers have it, give its --requests");
+        }
+        spec.ifPresent(registered -> target.setDigest(registered.computeDigest()));
+        List<Request> requests = spec.map(SubmissionOptions::readListedRequests).orElse(List.of());
+        return createDefinition(createOptions(requests, countSlots(cluster), warmStart), target);
+    }
+
+    /** A registered command lists no requests, and its program need not exist on this machine. */
+    private static List<Request> readListedRequests(TargetSpec spec) {
+        if (spec instanceof TargetSpec.Command) {
+            return List.of(Request.EMPTY);
+        }
+        try (TargetFactory factory = spec.createFactory()) {
+            return factory.getRequests();
+        }
     }
 
     private SearchOptions createOptions(List<Request> targetRequests, int workerCount, WarmStartReader warmStart) {
