@@ -14,6 +14,12 @@ public final class Definitions {
 
     public static CampaignDefinition.Builder createDefinition(
             String key, int maxFaults, List<Request> requests, SearchOptions.Mode mode) {
+        return createDefinition(key, maxFaults, requests, mode, 4);
+    }
+
+    /** Returns a definition with seed 1, whose submission key is also the name of its target. */
+    public static CampaignDefinition.Builder createDefinition(
+            String key, int maxFaults, List<Request> requests, SearchOptions.Mode mode, int workerCount) {
         SearchOptions options = new SearchOptions(
                 maxFaults,
                 maxFaults,
@@ -26,7 +32,7 @@ public final class Definitions {
                 10,
                 List.of(),
                 List.of(),
-                4);
+                workerCount);
         return CampaignDefinition.newBuilder()
                 .setSubmissionKey(key)
                 .setTarget(PinnedTarget.newBuilder().setName(key))
