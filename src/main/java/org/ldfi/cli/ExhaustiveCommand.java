@@ -31,7 +31,7 @@ final class ExhaustiveCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        try (TargetFactory factory = targetOptions.readSpec().createFactory()) {
+        try (TargetFactory factory = targetOptions.createFactory(targetOptions.readSpec())) {
             int threadCount = campaignOptions.getWorkerCount(factory);
             SearchOptions options =
                     campaignOptions.toSearchOptions(requestsOption.readRequests(factory.getRequests()), threadCount);

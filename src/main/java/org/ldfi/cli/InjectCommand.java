@@ -41,7 +41,7 @@ final class InjectCommand extends Subcommand {
 
     @Override
     public Integer call() throws TargetException {
-        try (TargetFactory factory = targetOptions.readSpec().createFactory();
+        try (TargetFactory factory = targetOptions.createFactory(targetOptions.readSpec());
                 Target target = factory.openTarget()) {
             faults.forEach(factory::checkFault);
             Request request = requestSelector.selectRequest(requestsOption.readRequests(factory.getRequests()));

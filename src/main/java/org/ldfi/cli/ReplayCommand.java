@@ -44,7 +44,7 @@ final class ReplayCommand extends Subcommand {
         FindingRecord finding = directory.readFinding(findingId);
         TargetSpec otherSpec = targetOptions.findSpec();
         TargetSpec spec = otherSpec == null ? DirectoryTarget.readSpec(directory) : otherSpec;
-        try (TargetFactory factory = spec.createFactory();
+        try (TargetFactory factory = targetOptions.createFactory(spec);
                 Target target = factory.openTarget()) {
             Trace trace = runExperiment(target, finding.toExperiment());
             Judgement judgement = Objects.requireNonNull(trace.judgement());

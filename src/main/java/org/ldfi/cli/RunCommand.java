@@ -52,7 +52,7 @@ final class RunCommand extends Subcommand {
     private int runEmbedded() {
         TargetSpec spec = submissionOptions.readLocalSpec();
         ReportOptions reportOptions = outputOptions.getReportOptions();
-        try (TargetFactory factory = spec.createFactory()) {
+        try (TargetFactory factory = submissionOptions.createLocalFactory(spec)) {
             int workerCount = submissionOptions.getWorkerCount(factory);
             SubmissionOptions.Submission submission = submissionOptions.createSubmission(
                     spec, factory, workerCount, reportOptions::readWarmStart, getErr());

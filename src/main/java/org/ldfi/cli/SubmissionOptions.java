@@ -58,6 +58,10 @@ final class SubmissionOptions {
         return targetOptions.readSpec();
     }
 
+    TargetFactory createLocalFactory(TargetSpec spec) {
+        return targetOptions.createFactory(spec);
+    }
+
     int getWorkerCount(TargetFactory factory) {
         return campaignOptions.getWorkerCount(factory);
     }
@@ -75,6 +79,7 @@ final class SubmissionOptions {
     }
 
     CampaignDefinition createClusterDefinition(ClusterConnection cluster, WarmStartReader warmStart, PrintWriter err) {
+        targetOptions.checkForCluster();
         if (registeredName == null) {
             TargetSpec spec = targetOptions.readSpec();
             if (spec.runsCommands()) {

@@ -5,8 +5,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.cli.mesh.LocalHostPool;
 import org.ldfi.model.InputException;
+import org.ldfi.target.TargetFactory;
 import org.ldfi.target.TargetSpec;
+import org.ldfi.target.socket.SocketMeshFactory;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,6 +35,32 @@ public final class TargetOptions {
             paramLabel = "D",
             description = "How long --target-command may take for one experiment. Default: 5m.")
     private Duration experimentTimeout = TargetSpec.Command.DEFAULT_TIMEOUT;
+
+    @Option(
+            names = "--mesh-processes",
+            paramLabel = "N",
+            description = "Run MESH's service instances in N local processes that talk over sockets.")
+    private @Nullable Integer meshProcessCount;
+
+    /** Returns the factory of {@code spec} for a command that runs its experiments on this machine. */
+    public TargetFactory createFactory(TargetSpec spec) {
+        if (meshProcessCount == null) {
+            return spec.createFactory();
+        }
+        if (!(spec instanceof TargetSpec.MeshText meshText)) {
+            throw new InputException("--mesh-processes needs a MESH file, but the target is " + spec.describeSource());
+        }
+        return new SocketMeshFactory(
+                meshText.parseMesh(), new LocalHostPool(meshProcessCount), SocketMeshFactory.DEFAULT_REPLY_TIMEOUT);
+    }
+
+    /** Refuses the options that cannot apply to a cluster. */
+    public void checkForCluster() {
+        if (meshProcessCount != null) {
+            throw new InputException(
+                    "--mesh-processes does not apply to a cluster; start 'ldfi mesh host' processes and list them with 'ldfi mesh register-hosts'");
+        }
+    }
 
     /** Returns the chosen target, or null if the arguments name none. */
     public @Nullable TargetSpec findSpec() {

@@ -39,7 +39,7 @@ final class ValidateCommand extends Subcommand {
     @Override
     public Integer call() throws TargetException {
         TargetSpec spec = targetOptions.readSpec();
-        try (TargetFactory factory = spec.createFactory()) {
+        try (TargetFactory factory = targetOptions.createFactory(spec)) {
             SearchOptions options = campaignOptions.toSearchOptions(
                     requestsOption.readRequests(factory.getRequests()), campaignOptions.getWorkerCount(factory));
             CampaignSize size = CampaignSize.measure(factory, options);

@@ -14,7 +14,7 @@ public final class MeshLimits {
     /** The maximum sum of the lengths of all call paths. */
     public static final int MAX_CALL_PATH_CHARACTERS = 100_000_000;
     /** The maximum number of spans in one run, which nested retries can make exponential in the call depth. */
-    public static final int MAX_SPANS_PER_RUN = 2_000_000;
+    public static final int MAX_SPANS_PER_RUN = 1_000_000;
 
     private MeshLimits() {}
 }

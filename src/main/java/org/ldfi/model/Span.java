@@ -20,4 +20,9 @@ public record Span(
         @Nullable String group,
         SpanKind kind) {
     public static final long NO_PARENT = Long.MIN_VALUE;
+
+    /** Returns this span with other links to its tree. */
+    public Span withPosition(long newId, long newParent, int newChildCount) {
+        return new Span(newId, newParent, name, startMs, endMs, result, newChildCount, stage, group, kind);
+    }
 }

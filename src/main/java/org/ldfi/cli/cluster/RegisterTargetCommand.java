@@ -21,6 +21,7 @@ final class RegisterTargetCommand extends DirectoryCommand {
     @Override
     int run(ClusterDirectory directory) throws IOException {
         directory.readConfig();
+        target.checkForCluster();
         TargetSpec spec = target.readSpec();
         spec.createFactory().close();
         new TargetRegistry(directory).register(name, spec);

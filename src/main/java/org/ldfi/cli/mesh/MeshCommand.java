@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "mesh",
         description = "Generate a synthetic mesh, or host its services.",
-        subcommands = {GenerateCommand.class})
+        subcommands = {GenerateCommand.class, HostCommand.class, RegisterHostsCommand.class})
 public final class MeshCommand {}

@@ -3,6 +3,7 @@ package org.ldfi.cluster.node;
 import java.util.function.Function;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.cluster.config.MeshHostRegistry;
 import org.ldfi.cluster.config.TargetRegistry;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
@@ -11,17 +12,22 @@ import org.ldfi.target.TargetFactory;
 import org.ldfi.target.TargetSpec;
 
 /** Opens a campaign's target from the {@link TargetSpec} that {@code resolver} returns, and checks its digest. */
-public record SpecTargetProvider(Function<PinnedTarget, TargetSpec> resolver) implements TargetProvider {
+public record SpecTargetProvider(Function<PinnedTarget, TargetSpec> resolver, MeshHostRegistry meshHosts)
+        implements TargetProvider {
     /** Returns the provider of a cluster's workers: a campaign may carry a mesh, but names every other target. */
     public static SpecTargetProvider forCluster(TargetRegistry registry) {
-        return new SpecTargetProvider(target -> {
-            if (target.getSpecification().isEmpty()) {
-                return registry.findSpec(target.getName())
-                        .orElseThrow(() -> new InputException("target '" + target.getName()
-                                + "' is not registered; run 'ldfi cluster register-target' on the workers' machines"));
-            }
-            return parseCarriedSpec(target);
-        });
+        return new SpecTargetProvider(
+                target -> {
+                    if (target.getSpecification().isEmpty()) {
+                        return registry.findSpec(target.getName())
+                                .orElseThrow(
+                                        () -> new InputException(
+                                                "target '" + target.getName()
+                                                        + "' is not registered; run 'ldfi cluster register-target' on the workers' machines"));
+                    }
+                    return parseCarriedSpec(target);
+                },
+                new MeshHostRegistry(registry.directory()));
     }
 
     /** Returns the specification in {@code target}, which must not run commands. */
@@ -42,7 +48,7 @@ public record SpecTargetProvider(Function<PinnedTarget, TargetSpec> resolver) im
                 throw new InputException("target '%s' has digest %s on this worker, but the campaign pins %s"
                         .formatted(target.getName(), spec.computeDigest(), target.getDigest()));
             }
-            return new SpecFactory(spec.createFactory());
+            return new SpecFactory(meshHosts.createFactory(spec));
         } catch (InputException e) {
             throw TargetException.ofInfrastructure(String.valueOf(e.getMessage()));
         }

@@ -2,6 +2,10 @@ package org.ldfi.mesh.emulator;
 
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.service.CompiledMesh;
+import org.ldfi.mesh.service.CrashPoints;
+import org.ldfi.mesh.service.RequestMessage;
+import org.ldfi.mesh.service.ResponseMessage;
+import org.ldfi.mesh.service.ServiceHost;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -19,7 +23,7 @@ public final class Emulator implements Target {
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
-        return new VirtualNetwork(mesh, experiment).runToCompletion();
+        return VirtualNetwork.runExperiment(mesh, experiment, (network, localHost) -> new InProcessHosts(localHost));
     }
 
     /**
@@ -29,5 +33,27 @@ public final class Emulator implements Target {
      */
     public void checkFault(Fault fault) {
         mesh.checkFault(fault);
+    }
+
+    private record InProcessHosts(ServiceHost host) implements Hosts {
+        @Override
+        public void deliverRequest(RequestMessage request, CrashPoints crashPoints) {
+            host.receiveRequest(request, crashPoints);
+        }
+
+        @Override
+        public void deliverResponse(ResponseMessage response) {
+            host.receiveResponse(response);
+        }
+
+        @Override
+        public long runCurrentTime() {
+            return EventQueue.NEVER;
+        }
+
+        @Override
+        public void collectSpans() {
+            // The host has recorded its spans in the network directly.
+        }
     }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.service.Clock;
 
 /** A virtual clock and its pending events. The events of one time form a stack, sorted by decreasing order. */
-public final class EventQueue implements Clock {
+public class EventQueue implements Clock {
     /** The next time of an empty queue. */
     public static final long NEVER = Long.MAX_VALUE;
 

@@ -1,18 +1,22 @@
 package org.ldfi.mesh.emulator;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.service.CompiledMesh;
 import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
 
-/** The spans of one run, indexed by id, each with the service that recorded it. */
+/** The spans of one run, each with the service that recorded it. Ids are dense, and the root's is 0. */
 final class SpanCollector {
     private static final int INITIAL_CAPACITY = 128;
+    /** No child or sibling has the root's id. */
+    private static final int NONE = 0;
 
-    private final BitSet unhandledAttempts = new BitSet();
     private @Nullable Span[] spans = new Span[INITIAL_CAPACITY];
     private int[] serviceIndexes = new int[INITIAL_CAPACITY];
     private int spanCount;
@@ -28,34 +32,43 @@ final class SpanCollector {
         spanCount++;
     }
 
-    /** Notes that the attempt's request started no handler. */
-    void markUnhandled(int attemptId) {
-        unhandledAttempts.set(attemptId);
-    }
-
-    /** Returns the spans in the order of their ids, without those that {@code lostServices} recorded. */
+    /**
+     * Returns the spans, without those that {@code lostServices} recorded. They are numbered in preorder, so the
+     * evidence does not depend on which process ran which instance.
+     */
     List<Span> exportSpans(BitSet lostServices) {
+        int[] firstChildren = new int[spanCount];
+        int[] nextSiblings = new int[spanCount];
+        for (int id = spanCount - 1; id > 0; id--) {
+            int parent = (int) getSpan(id).parent();
+            nextSiblings[id] = firstChildren[parent];
+            firstChildren[parent] = id;
+        }
         List<Span> exported = new ArrayList<>(spanCount);
-        for (int id = 0; id < spans.length; id++) {
-            Span span = spans[id];
-            if (span != null && (serviceIndexes[id] == CompiledMesh.CLIENT || !lostServices.get(serviceIndexes[id]))) {
-                exported.add(unhandledAttempts.get(id) ? clearChildCount(span) : span);
+        int[] newIds = new int[spanCount];
+        IntArrayList stack = IntArrayList.of(0);
+        for (int newId = 0; !stack.isEmpty(); newId++) {
+            int id = stack.popInt();
+            newIds[id] = newId;
+            if (serviceIndexes[id] == CompiledMesh.CLIENT || !lostServices.get(serviceIndexes[id])) {
+                Span span = getSpan(id);
+                // The network layer counts an attempt's child, since the caller cannot know whether a handler started.
+                int childCount =
+                        span.kind() instanceof SpanKind.Rpc && firstChildren[id] != NONE ? 1 : span.childCount();
+                exported.add(
+                        span.withPosition(newId, id == 0 ? Span.NO_PARENT : newIds[(int) span.parent()], childCount));
+            }
+            if (nextSiblings[id] != NONE) {
+                stack.push(nextSiblings[id]);
+            }
+            if (firstChildren[id] != NONE) {
+                stack.push(firstChildren[id]);
             }
         }
         return exported;
     }
 
-    private static Span clearChildCount(Span span) {
-        return new Span(
-                span.id(),
-                span.parent(),
-                span.name(),
-                span.startMs(),
-                span.endMs(),
-                span.result(),
-                0,
-                span.stage(),
-                span.group(),
-                span.kind());
+    private Span getSpan(int id) {
+        return Objects.requireNonNull(spans[id]);
     }
 }

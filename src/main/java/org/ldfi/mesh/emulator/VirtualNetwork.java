@@ -1,6 +1,5 @@
 package org.ldfi.mesh.emulator;
 
-import org.ldfi.mesh.MeshLimits;
 import org.ldfi.mesh.Result;
 import org.ldfi.mesh.service.Client;
 import org.ldfi.mesh.service.CompiledMesh;
@@ -13,41 +12,57 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.Span;
 import org.ldfi.model.TargetException;
 
-/** The network layer of one run. */
-final class VirtualNetwork implements Network {
-    private final EventQueue events = new EventQueue();
+/** The network layer of one run. It owns the time, the faults and the counters, wherever the instances run. */
+public final class VirtualNetwork extends EventQueue implements Network {
     private final SpanCollector spans = new SpanCollector();
     private final int latencyMs;
     private final Counters counters;
     private final FaultTable faults;
-    private final ServiceHost host;
-    private int nextSpanId;
+    private final ServiceHost localHost;
+    private final Hosts hosts;
+    private int localSpanCount;
+    private int remoteSpanCount;
 
-    VirtualNetwork(CompiledMesh mesh, Experiment experiment) {
+    /** Creates the receivers of a network's messages. */
+    @FunctionalInterface
+    public interface HostsFactory {
+        /** {@code localHost} runs the client, and may run instances too. */
+        Hosts createHosts(VirtualNetwork network, ServiceHost localHost);
+    }
+
+    private VirtualNetwork(CompiledMesh mesh, Experiment experiment, HostsFactory hostsFactory) {
         latencyMs = mesh.getNetworkLatencyMs();
         counters = new Counters(mesh.getCounterCount());
         faults = new FaultTable(experiment.faults());
-        host = new ServiceHost(
+        localHost = new ServiceHost(
                 mesh,
                 experiment.seed(),
                 experiment.request(),
                 experiment.faults().hasMidRunCrash(),
                 this);
+        hosts = hostsFactory.createHosts(this, localHost);
     }
 
-    Evidence runToCompletion() throws TargetException {
-        Client client = Client.start(host);
-        events.runCurrentEvents();
-        while (events.findNextTimeMs() != EventQueue.NEVER) {
-            if (nextSpanId > MeshLimits.MAX_SPANS_PER_RUN) {
-                throw new TargetException("the run exceeded the limit of " + MeshLimits.MAX_SPANS_PER_RUN
-                        + " spans, because nested retries multiply the number of attempts");
-            }
-            events.advanceTo(events.findNextTimeMs());
-            events.runCurrentEvents();
+    public static Evidence runExperiment(CompiledMesh mesh, Experiment experiment, HostsFactory hostsFactory)
+            throws TargetException {
+        try {
+            return new VirtualNetwork(mesh, experiment, hostsFactory).runToCompletion();
+        } catch (SpanLimitException exception) {
+            throw new TargetException(String.valueOf(exception.getMessage()));
         }
-        host.recordTombstones();
+    }
+
+    private Evidence runToCompletion() throws TargetException {
+        Client client = Client.start(localHost);
+        for (long timeMs = 0; timeMs != NEVER; ) {
+            advanceTo(timeMs);
+            runCurrentEvents();
+            long remoteTimeMs = hosts.runCurrentTime();
+            timeMs = Math.min(remoteTimeMs, findNextTimeMs());
+        }
+        localHost.recordTombstones();
         Client.Report report = client.finishRun(counters::getTotal);
+        hosts.collectSpans();
         return new Evidence(
                 report.isOutcomeLost() ? null : report.failureReason() == null,
                 report.isOutcomeLost() ? null : report.failureReason(),
@@ -58,54 +73,31 @@ final class VirtualNetwork implements Network {
     }
 
     @Override
-    public long getTimeMs() {
-        return events.getTimeMs();
-    }
-
-    @Override
-    public Timer schedule(long delayMs, Runnable action) {
-        return events.schedule(delayMs, action);
-    }
-
-    @Override
-    public long reserveTimerOrder() {
-        return events.reserveTimerOrder();
-    }
-
-    @Override
-    public void scheduleInOrder(long timerOrder, Runnable action) {
-        events.scheduleInOrder(timerOrder, action);
-    }
-
-    @Override
-    public void reportCrash(String instanceName) {
-        faults.recordDeath(instanceName, getTimeMs());
-    }
-
-    @Override
     public void sendRequest(RequestMessage request) {
         faults.registerAttempt(request);
-        if (faults.isRequestDropped(request)) {
-            spans.markUnhandled(request.attemptId());
-        } else {
-            events.schedule(latencyMs, () -> deliverRequest(request));
+        if (!faults.isRequestDropped(request)) {
+            schedule(latencyMs, () -> deliverRequest(request));
         }
     }
 
     private void deliverRequest(RequestMessage request) {
         if (faults.isRefused(request, getTimeMs())) {
-            spans.markUnhandled(request.attemptId());
             sendResponse(new ResponseMessage(request.attemptId(), Result.UNAVAILABLE));
         } else {
-            host.receiveRequest(request, faults.getCrashPoints(request.attemptId()));
+            hosts.deliverRequest(request, faults.getCrashPoints(request.attemptId()));
         }
     }
 
     @Override
     public void sendResponse(ResponseMessage response) {
         if (!faults.isResponseDropped(response.attemptId())) {
-            events.schedule(latencyMs, () -> host.receiveResponse(response));
+            schedule(latencyMs, () -> hosts.deliverResponse(response));
         }
+    }
+
+    @Override
+    public void reportCrash(String instanceName) {
+        faults.recordDeath(instanceName, getTimeMs());
     }
 
     @Override
@@ -120,7 +112,19 @@ final class VirtualNetwork implements Network {
 
     @Override
     public int allocateSpanId() {
-        return nextSpanId++;
+        SpanLimitException.checkSpanCount(localSpanCount + 1 + remoteSpanCount);
+        return localSpanCount++;
+    }
+
+    /** Counts spans that another process has started toward the run's limit. */
+    public void addRemoteSpans(int spanCount) {
+        remoteSpanCount += spanCount;
+        SpanLimitException.checkSpanCount(localSpanCount + remoteSpanCount);
+    }
+
+    /** Returns the number of ids that {@link #allocateSpanId} has returned. Remote spans take the ids that follow. */
+    public int getLocalSpanCount() {
+        return localSpanCount;
     }
 
     @Override

@@ -72,7 +72,7 @@ final class HostileMeshBuilder {
         }
         Action.Call target = (Action.Call) call.value();
         Step entryStep = random.drawChance(20)
-                ? decorateStep(entry, call, MAX_DEPTH, false).value()
+                ? finishStep(entry, call, MAX_DEPTH, false).value()
                 : entry.build(entry.createCall(target.service(), target.endpoint()));
         Mesh.Telemetry telemetry = random.drawChance(25) ? drawTelemetry() : Mesh.Telemetry.NONE;
         List<Mesh.Service> services = new ArrayList<>();
@@ -139,7 +139,7 @@ final class HostileMeshBuilder {
         if (depth == 1 || (depth <= MAX_DEPTH && remainingCalls > 0 && random.drawChance(45))) {
             steps = drawSteps(depth, random.choose(1, 1, 2, 2, 3));
         } else if (random.drawChance(counterPercent)) {
-            steps.add(decorateStep(new StepBuilder(null), drawIncrement(), depth, false));
+            steps.add(finishStep(new StepBuilder(null), drawIncrement(), depth, false));
         }
         int computeMs = random.choose(0, 1, 1, 2, 3);
         int durationMs = computeMs
@@ -188,7 +188,7 @@ final class HostileMeshBuilder {
         if (!(action.value() instanceof Action.Call) && random.drawChance(30)) {
             step.name = null;
         }
-        return decorateStep(step, action, depth, isFallback);
+        return finishStep(step, action, depth, isFallback);
     }
 
     private Timed<Action> drawIncrement() {
@@ -268,7 +268,7 @@ final class HostileMeshBuilder {
                 : null;
     }
 
-    private Timed<Step> decorateStep(StepBuilder step, Timed<Action> body, int depth, boolean isFallback) {
+    private Timed<Step> finishStep(StepBuilder step, Timed<Action> body, int depth, boolean isFallback) {
         Timing timing = body.timing();
         if (random.drawChance(isFallback ? 35 : 10)) {
             step.when = new Condition.AttributeIn(random.choose(ATTRIBUTES), random.chooseNonEmptySubset(VALUES));

@@ -22,7 +22,7 @@ final class Attempt extends Activity {
     }
 
     void sendRequest() {
-        registerChild();
+
         scope.host().registerAttempt(this);
         timeout = schedule(kind.timeoutMs(), () -> finish(Result.TIMEOUT));
         network.sendRequest(request);

@@ -31,11 +31,14 @@ public final class CompiledMesh {
     public CompiledMesh(Mesh mesh) {
         this.mesh = mesh;
         Map<String, CompiledEndpoint> endpoints = new HashMap<>();
+        int instanceCount = 0;
         for (Mesh.Service service : mesh.services()) {
             List<String> instanceNames = IntStream.range(0, service.replicas())
                     .mapToObj(replica -> service.name() + "." + replica)
                     .toList();
-            CompiledService compiled = new CompiledService(services.size(), service.name(), instanceNames);
+            CompiledService compiled =
+                    new CompiledService(services.size(), service.name(), instanceCount, instanceNames);
+            instanceCount += service.replicas();
             services.put(service.name(), compiled);
             for (Mesh.Endpoint endpoint : service.endpoints()) {
                 PlanCompiler compiler = new PlanCompiler(this::internCounter);

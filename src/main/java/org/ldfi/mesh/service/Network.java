@@ -20,7 +20,7 @@ public interface Network extends Clock {
     int allocateSpanId();
 
     /**
-     * Records an ended span. An {@code rpc} span declares one child; the network corrects that if no handler started.
+     * Records an ended span. The network counts the child of an {@code rpc} span.
      *
      * @param serviceIndex the recording service, or {@link CompiledMesh#CLIENT}
      */

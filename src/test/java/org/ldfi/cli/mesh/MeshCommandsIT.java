@@ -1,0 +1,98 @@
+package org.ldfi.cli.mesh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.Main;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
+import org.ldfi.target.TargetFactory;
+import org.ldfi.target.meshfile.MeshFile;
+import org.ldfi.target.socket.SocketMeshFactory;
+
+class MeshCommandsIT {
+    private static String executeCommand(int expectedExitCode, String... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        assertThat(Main.execute(new PrintWriter(out), new PrintWriter(err), arguments))
+                .as(err::toString)
+                .isEqualTo(expectedExitCode);
+        return out.toString();
+    }
+
+    private static List<ProcessHandle> findHostProcesses() {
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> child.info().command().orElse("").endsWith("java"))
+                .toList();
+    }
+
+    @Test
+    void campaignOnHostProcessesGivesTheExpectedSets(@TempDir Path directory) throws Exception {
+        String output = directory.resolve("output").toString();
+        List<ProcessHandle> earlierProcesses = findHostProcesses();
+
+        executeCommand(
+                ExitCode.FINDINGS,
+                "run",
+                "examples/example.yaml",
+                "--mesh-processes=3",
+                "--workers=4",
+                "--output",
+                output);
+
+        assertThat(executeCommand(ExitCode.OK, "fault-sets", output))
+                .isEqualTo(Files.readString(Path.of("examples/expected/example.seed1.request0.k3.txt")));
+        assertThat(findHostProcesses()).isSubsetOf(earlierProcesses);
+    }
+
+    @Test
+    void killedHostsAreAnInfrastructureFailureAndAreReplaced() throws Exception {
+        Mesh mesh = MeshFile.read(Path.of("examples/example.yaml"));
+        Experiment experiment = new Experiment(1, mesh.requests().get(0), FaultSet.EMPTY);
+        List<ProcessHandle> earlierProcesses = findHostProcesses();
+        try (TargetFactory factory =
+                        new SocketMeshFactory(mesh, new LocalHostPool(2), SocketMeshFactory.DEFAULT_REPLY_TIMEOUT);
+                Target target = factory.openTarget();
+                Target nextTarget = factory.openTarget()) {
+            Evidence evidence = target.run(experiment);
+            List<ProcessHandle> hosts = findHostProcesses().stream()
+                    .filter(process -> !earlierProcesses.contains(process))
+                    .toList();
+            assertThat(hosts).hasSize(2);
+            for (ProcessHandle host : hosts) {
+                host.destroyForcibly();
+                host.onExit().join();
+            }
+
+            assertThatThrownBy(() -> target.run(experiment))
+                    .isInstanceOfSatisfying(
+                            TargetException.class,
+                            failure -> assertThat(failure.isInfrastructureFailure())
+                                    .isTrue());
+            assertThat(nextTarget.run(experiment)).isEqualTo(evidence);
+        }
+    }
+
+    @Test
+    void generatedMeshIsValidAndHasTheRequestedSize() {
+        String yaml = executeCommand(
+                ExitCode.OK, "mesh", "generate", "--shape=deep", "--services=60", "--points=900", "--request-count=7");
+
+        Mesh mesh = MeshFile.parse(yaml, "generated");
+        assertThat(mesh.services()).hasSize(60);
+        assertThat(mesh.requests()).hasSize(7);
+    }
+}
