@@ -10,7 +10,6 @@ import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Expectation;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.Result;
-import org.ldfi.mesh.Step;
 import org.ldfi.model.Request;
 
 /**
@@ -70,23 +69,24 @@ public final class RealisticMeshGenerator {
             bounds.add(new Expectation.CounterBound(Defect.CHARGE_COUNTER, 1, 1));
         }
         HandlerBuilder client = new HandlerBuilder(random, "client");
-        Step entry = buildEntry(client, gateway.build(REDUNDANCY, true, services));
+        HandlerBuilder.CallDraft entry = createLongCall(client, gateway.build(REDUNDANCY, true, services));
+        entry.keys.name = "play";
         Mesh.Telemetry telemetry = buildTelemetry(client);
         Collections.reverse(services);
         return new Mesh(
                 Mesh.DEFAULT_NETWORK_LATENCY_MS,
-                entry,
+                entry.build().step(),
                 new Expectation(Expectation.DEFAULT.results(), bounds),
                 drawRequests(),
                 services,
                 telemetry);
     }
 
-    private static Step buildEntry(HandlerBuilder client, ServiceProfile gateway) {
-        HandlerBuilder.CallDraft entry = client.createCall(gateway, REDUNDANCY);
-        entry.keys.name = "play";
-        entry.keys.timeoutMs += TOLERATED_FAULTS * gateway.maxTimeoutMs();
-        return entry.build().step();
+    /** Returns a call that outlasts three timeouts in its callee, so that no retry hides what follows them. */
+    private static HandlerBuilder.CallDraft createLongCall(HandlerBuilder caller, ServiceProfile callee) {
+        HandlerBuilder.CallDraft call = caller.createCall(callee, REDUNDANCY);
+        call.keys.timeoutMs += TOLERATED_FAULTS * callee.maxTimeoutMs();
+        return call;
     }
 
     private ServiceProfile buildService(Topology topology, int node) {
@@ -158,7 +158,7 @@ public final class RealisticMeshGenerator {
                 .toList();
         HandlerBuilder handler = new HandlerBuilder(random, defect.getServiceName());
         defect.addSteps(handler, leaves, CONDITIONS.get(0));
-        gateway.addStep(gateway.createCall(handler.build(REDUNDANCY, true, services), REDUNDANCY)
+        gateway.addStep(createLongCall(gateway, handler.build(REDUNDANCY, true, services))
                 .build());
     }
 

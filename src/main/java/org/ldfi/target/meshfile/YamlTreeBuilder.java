@@ -41,9 +41,9 @@ public final class YamlTreeBuilder {
                 .setCodePointLimit(TextFile.MAX_BYTES)
                 .setBufferSize(text.length() + 2)
                 .build();
+        StreamReader reader = new StreamReader(settings, text);
         try {
-            return new YamlTreeBuilder(new ParserImpl(settings, new StreamReader(settings, text)), sourceName)
-                    .readDocument();
+            return new YamlTreeBuilder(new ParserImpl(settings, reader), sourceName).readDocument();
         } catch (MarkedYamlEngineException exception) {
             int line = exception.getProblemMark().map(Mark::getLine).orElse(0) + 1;
             String context = exception
@@ -63,8 +63,11 @@ public final class YamlTreeBuilder {
                     "%s:%d: YAML does not allow the character U+%04X; the file must be UTF-8 text"
                             .formatted(sourceName, line, exception.getCodePoint()),
                     exception);
-        } catch (YamlEngineException exception) {
-            throw new InputException(sourceName + ": malformed YAML: " + exception.getMessage(), exception);
+        } catch (YamlEngineException | IllegalArgumentException exception) {
+            // The library throws the latter for an escape that is no code point.
+            throw new InputException(
+                    sourceName + ":" + (reader.getLine() + 1) + ": malformed YAML: " + exception.getMessage(),
+                    exception);
         }
     }
 

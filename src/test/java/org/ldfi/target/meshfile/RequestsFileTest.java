@@ -1,0 +1,44 @@
+package org.ldfi.target.meshfile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.model.InputException;
+import org.ldfi.model.Request;
+
+class RequestsFileTest {
+    @Test
+    void valuesAreStringsAsWritten(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("r.jsonl"), "\uFEFF{\"a\": 1.50, \"b\": true}\r\n\r\n{}");
+
+        assertThat(RequestsFile.read(file))
+                .containsExactly(new Request(Map.of("a", "1.50", "b", "true")), Request.EMPTY);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            [{"a": "b"}]         | expected one JSON object on each line
+            {"a": {"b": 1}}      | attribute 'a' must be a string, number or boolean
+            {"a": 1, "a": 2}     | duplicate attribute 'a'
+            {"a": tv}            | malformed JSON
+            {"a":                | malformed JSON
+            """)
+    void errorNamesTheLineAndCause(String line, String expectedCause) {
+        assertThatThrownBy(() -> RequestsFile.parse("{}\n" + line, "r.jsonl"))
+                .isInstanceOf(InputException.class)
+                .hasMessageStartingWith("r.jsonl:2: " + expectedCause);
+    }
+
+    @Test
+    void fileWithoutRequestsIsRefused() {
+        assertThatThrownBy(() -> RequestsFile.parse("\n", "r.jsonl")).hasMessageContaining("has no requests");
+    }
+}
