@@ -102,16 +102,15 @@ public final class EvidenceChecker {
     }
 
     private static String describeProblem(Evidence evidence, SpanTree.Problem problem) {
-        StringBuilder text = new StringBuilder("the evidence has ").append(problem.description());
+        StringBuilder text = new StringBuilder(getReason(evidence));
+text.append(text.isEmpty() ? "" : "; ").append("the evidence has ").append(problem.description());
         SpanNode node = problem.node();
         if (node != null) {
             text.append(" at span '").append(node.getName()).append('\'');
             String path = node.scope.getPath();
-            text.append(path.isEmpty() ? "" : " of " + path);
+            text.append(path.isEmpty() || path.equals(node.getName()) ? "" : " of " + path);
         }
-        if (!getReason(evidence).isEmpty()) {
-            text.append(" (").append(evidence.reason()).append(')');
-        }
+        
         return text.toString();
     }
 

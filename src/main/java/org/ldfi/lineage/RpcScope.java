@@ -79,7 +79,15 @@ final class RpcScope {
         return instance;
     }
 
-    int getPathHash() {
+    /** Scopes are equal if they have the same name under the same enclosing span, and therefore the same path. */
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(Object other) {
+        return other instanceof RpcScope scope && parent == scope.parent && name.equals(scope.name);
+    }
+
+    @Override
+    public int hashCode() {
         return pathHash;
     }
 

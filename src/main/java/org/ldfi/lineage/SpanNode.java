@@ -10,8 +10,13 @@ import org.ldfi.model.TraceNode;
 
 /** A span of a run's evidence, linked to its children. */
 final class SpanNode implements TraceNode {
-    final Span span;
-    List<SpanNode> children = List.of();
+    /** Shared and never modified. It is an ArrayList so that calls on {@link #children} have one receiver class. */
+private static final List<SpanNode> NO_CHILDREN = new ArrayList<>(0);
+
+private static final int MAX_PAIRWISE_CHILD_COUNT = 8;
+
+final Span span;
+List<SpanNode> children = NO_CHILDREN;
     /** A hash of the names from the root down to this span. */
     long positionHash;
     /** The nearest enclosing rpc span. */
@@ -24,19 +29,32 @@ final class SpanNode implements TraceNode {
 
     void addChild(SpanNode child) {
         if (children.isEmpty()) {
-            children = List.of(child);
-            return;
-        }
-        if (children.size() == 1) {
-            children = new ArrayList<>(children);
-        }
+            children = new ArrayList<>(2);
+}
         children.add(child);
     }
 
     void sortChildren() {
-        if (children.size() > 1) {
-            children.sort(SpanNode::compareSiblings);
+        for (int index = 1; index < children.size(); index++) {
+            if (compareSiblings(children.get(index - 1), children.get(index)) > 0) {
+                children.sort(SpanNode::compareSiblings);
+                return;
+            }
         }
+    }
+
+    boolean hasRepeatedChildName() {
+        if (children.size() > MAX_PAIRWISE_CHILD_COUNT) {
+            return children.stream().map(SpanNode::getName).distinct().count() < children.size();
+        }
+        for (int right = 1; right < children.size(); right++) {
+            for (int left = 0; left < right; left++) {
+                if (children.get(left).getName().equals(children.get(right).getName())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static int compareSiblings(SpanNode left, SpanNode right) {

@@ -1,9 +1,11 @@
 package org.ldfi.lineage;
 
-import it.unimi.dsi.fastutil.HashCommon;
+
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -107,7 +109,7 @@ final class SpanTree {
         if (!(treeRoot.getKind() instanceof SpanKind.Internal)) {
             recordProblem("a root span that is not internal", treeRoot);
         }
-        NameTable names = new NameTable(nodes.length);
+        Set<RpcScope> paths = new ObjectOpenHashSet<>(nodes.length / 4);
         SpanNode[] queue = new SpanNode[nodes.length];
         queue[0] = treeRoot;
         treeRoot.positionHash = EvidenceDigest.hashPosition(0, treeRoot.span);
@@ -116,23 +118,24 @@ final class SpanTree {
             SpanNode node = queue[head];
             digest += EvidenceDigest.hashSpan(node.positionHash, node.span);
             if (node.getKind() instanceof SpanKind.Rpc rpc) {
-                boolean isUnique = names.addName(node.scope, node.scope.getPathHash(), node.getName());
+                
                 node.scope = node.scope.enterRpc(node.getName(), rpc.instance());
-                if (!isUnique) {
+                if (!paths.add(node.scope)) {
                     recordProblem("two rpc spans with the same path", node);
                 }
             }
             recordProblem(checks.findProblem(node), node);
-            node.sortChildren();
+            if (node.hasRepeatedChildName()) {
+recordProblem("two children with the same name", node);
+}
+node.sortChildren();
             int childCount = node.children.size();
             for (int index = 0; index < childCount; index++) {
                 SpanNode child = node.children.get(index);
                 child.scope = node.scope;
                 child.positionHash = EvidenceDigest.hashPosition(node.positionHash, child.span);
                 queue[queueSize++] = child;
-                if (childCount > 1 && !names.addName(node, head, child.getName())) {
-                    recordProblem("two children with the same name", node);
-                }
+                
             }
         }
         if (queueSize < nodes.length) {
@@ -146,34 +149,6 @@ final class SpanTree {
     private void recordProblem(@Nullable String description, @Nullable SpanNode node) {
         if (description != null && problem == null) {
             problem = new Problem(description, node);
-        }
-    }
-
-    /** A hash set of (owner, name) pairs that allocates nothing for each pair. Owners are compared by identity. */
-    private static final class NameTable {
-        private final Object[] owners;
-        private final String[] names;
-
-        /** Each span adds at most two pairs. */
-        NameTable(int spanCount) {
-            int capacity = HashCommon.nextPowerOfTwo(2 * spanCount + 1);
-            owners = new Object[capacity];
-            names = new String[capacity];
-        }
-
-        /** Adds the pair, and returns whether it is new. */
-        boolean addName(Object owner, int ownerHash, String name) {
-            int mask = owners.length - 1;
-            int slot = HashCommon.mix(HashCommon.mix(ownerHash) + name.hashCode()) & mask;
-            while (owners[slot] != null) {
-                if (owners[slot] == owner && names[slot].equals(name)) {
-                    return false;
-                }
-                slot = (slot + 1) & mask;
-            }
-            owners[slot] = owner;
-            names[slot] = name;
-            return true;
         }
     }
 }

@@ -52,6 +52,7 @@ public final class Search {
     private final SearchOptions options;
     private final FaultSetTable faultSets = new FaultSetTable();
     private final ExperimentTable experiments = new ExperimentTable(faultSets);
+    private final DeterminismCheck determinismCheck = new DeterminismCheck(experiments);
     private final TaskTable tasks;
     private final List<ByteString> deltas = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
@@ -67,7 +68,6 @@ public final class Search {
     private Strategy strategy;
     private SearchOptions.Mode mode;
     private @Nullable String fallBackReason;
-    private @Nullable String targetVersion;
     private @Nullable String nondeterminism;
     private boolean trustsAttributes = true;
     private int roundCount;
@@ -154,7 +154,7 @@ public final class Search {
 
     /** Returns the first version that the target reported, or null. */
     public @Nullable String getTargetVersion() {
-        return targetVersion;
+        return determinismCheck.getTargetVersion();
     }
 
     public SearchOptions getOptions() {
@@ -249,7 +249,7 @@ public final class Search {
         int row = tasks.getRow(taskId);
         Judgement judgement = ran.judgement();
         Task task = tasks.closeTask(taskId);
-        String disagreement = findDisagreement(row, judgement);
+        String disagreement = determinismCheck.findDisagreement(row, judgement);
         if (disagreement != null) {
             if (nondeterminism == null) {
                 nondeterminism = disagreement;
@@ -277,24 +277,6 @@ public final class Search {
         return Effect.APPLIED;
     }
 
-    private @Nullable String findDisagreement(int row, Judgement judgement) {
-        if (judgement.nondeterminism() != null) {
-            return "the target is not deterministic under " + describeExperiment(experiments.getExperiment(row)) + ": "
-                    + judgement.nondeterminism();
-        }
-        if (targetVersion == null) {
-            targetVersion = judgement.targetVersion();
-        } else if (judgement.targetVersion() != null && !targetVersion.equals(judgement.targetVersion())) {
-            return "the target's version changed from '" + targetVersion + "' to '" + judgement.targetVersion()
-                    + "' during the campaign";
-        }
-        if (!experiments.hasResult(row) || experiments.getJudgement(row).agreesWith(judgement)) {
-            return null;
-        }
-        return "the target is not deterministic: " + describeExperiment(experiments.getExperiment(row)) + " gave "
-                + describeJudgement(experiments.getJudgement(row)) + " and then " + describeJudgement(judgement);
-    }
-
     /** Does what the strategy's calls left for the end of the step, when all its reports are known. */
     private void finishStep() {
         if (nondeterminism != null) {
@@ -307,7 +289,7 @@ public final class Search {
         }
         Experiment refuted = findings.getRefutedExperiment();
         if (refuted != null && fallBackReason == null) {
-            fallBackReason = describeExperiment(refuted) + " did not fail as its lineage predicted";
+            fallBackReason = DeterminismCheck.describeExperiment(refuted) + " did not fail as its lineage predicted";
         }
         if (fallBackReason != null) {
             startWholeRunStrategy(fallBackReason);
@@ -350,17 +332,6 @@ public final class Search {
             requestedRows.set(row);
             tasks.addRun(row, round, priority, deltas.size(), experiment, purpose, false);
         }
-    }
-
-    private static String describeExperiment(Experiment experiment) {
-        return "the fault set [" + experiment.faults() + "] with seed " + experiment.seed() + " and request "
-                + experiment.request().attributes();
-    }
-
-    private static String describeJudgement(Judgement judgement) {
-        String reason = judgement.reason().isEmpty() ? "" : judgement.reason() + "; ";
-        return String.format(
-                "%s (%sevidence digest %016x)", judgement.outcome().getLabel(), reason, judgement.evidenceDigest());
     }
 
     private final class Context implements StrategyContext {

@@ -146,7 +146,7 @@ public final class ParallelCampaign {
         observer.accept(search);
     }
 
-    private static long getThreadCpuNanos() {
+    public static long getThreadCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 }
