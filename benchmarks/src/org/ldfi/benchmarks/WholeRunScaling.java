@@ -22,7 +22,9 @@ public final class WholeRunScaling implements Callable<Integer> {
     @Parameters(paramLabel = "MESH")
     private Path meshFile;
 
-    @Option(names = {"-k", "--max-faults"}, description = "With 3, every passing pair is stored as a clause.")
+    @Option(
+            names = {"-k", "--max-faults"},
+            description = "With 3, every passing pair is stored as a clause.")
     private int maxFaults = 3;
 
     @Option(names = "--max-experiments")
@@ -42,7 +44,9 @@ public final class WholeRunScaling implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         Mesh mesh = MeshFile.read(meshFile);
         Emulator emulator = new Emulator(mesh);
-        SearchOptions options = new OptionsBuilder(mesh.requests(), maxFaults).setMode(SearchOptions.Mode.WHOLE_RUN).build();
+        SearchOptions options = new OptionsBuilder(mesh.requests(), maxFaults)
+                .setMode(SearchOptions.Mode.WHOLE_RUN)
+                .build();
         Search search = new Search(options, maxExperiments);
         ParallelCampaign campaign = new ParallelCampaign(search, () -> emulator, 0);
         campaign.runToEnd(ParallelCampaign.Schedule.FREE_RUNNING, threadCount, unused -> {

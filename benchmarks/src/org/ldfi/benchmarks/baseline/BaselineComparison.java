@@ -84,11 +84,14 @@ public final class BaselineComparison implements Callable<Integer> {
     }
 
     private long runGuardedSearch() throws IOException, InterruptedException {
-        SearchOptions options = new OptionsBuilder(List.of(request), maxFaults).setPacking(SearchOptions.Packing.ON).build();
+        SearchOptions options = new OptionsBuilder(List.of(request), maxFaults)
+                .setPacking(SearchOptions.Packing.ON)
+                .build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
-        ParallelCampaign.Statistics statistics =
-                new ParallelCampaign(search, () -> target, 0).runToEnd(ParallelCampaign.Schedule.LOCK_STEP, 1, unused -> {});
-        Set<FaultSet> found = search.streamFailingSets(1, 0).map(FailingSet::faults).collect(Collectors.toSet());
+        ParallelCampaign.Statistics statistics = new ParallelCampaign(search, () -> target, 0)
+                .runToEnd(ParallelCampaign.Schedule.LOCK_STEP, 1, unused -> {});
+        Set<FaultSet> found =
+                search.streamFailingSets(1, 0).map(FailingSet::faults).collect(Collectors.toSet());
         if (expectedFile == null) {
             search.streamFailingSets(1, 0).forEach(set -> findingIdsBySet.put(set.faults(), set.findingId()));
         } else {
@@ -103,7 +106,8 @@ public final class BaselineComparison implements Callable<Integer> {
     }
 
     private String findFindingId(FaultSet set) {
-        return Finding.computeId(SearchAssertions.judgeExperiment(target, new Experiment(1, request, set)).cause());
+        return Finding.computeId(SearchAssertions.judgeExperiment(target, new Experiment(1, request, set))
+                .cause());
     }
 
     private BudgetedRunner startRunner(long budget) {
@@ -117,8 +121,10 @@ public final class BaselineComparison implements Callable<Integer> {
     }
 
     /** A defect counts as found if a failing set of at most k faults has its cause, even if the set is not minimal. */
-    private void printRow(String name, long experimentCount, long cpuNanos, Set<FaultSet> failingSets, boolean hasVerdict) {
-        long setCount = failingSets.stream().filter(findingIdsBySet::containsKey).count();
+    private void printRow(
+            String name, long experimentCount, long cpuNanos, Set<FaultSet> failingSets, boolean hasVerdict) {
+        long setCount =
+                failingSets.stream().filter(findingIdsBySet::containsKey).count();
         Set<String> expectedIds = Set.copyOf(findingIdsBySet.values());
         long defectCount = failingSets.stream()
                 .filter(set -> set.size() <= maxFaults)
@@ -129,7 +135,13 @@ public final class BaselineComparison implements Callable<Integer> {
         String verdict = setCount == findingIdsBySet.size() ? "complete" : "wrongly complete";
         System.out.printf(
                 "| %s | %,d | %.1f | %,d of %,d | %d of %d | %s |%n",
-                name, experimentCount, cpuNanos / 1e9, setCount, findingIdsBySet.size(), defectCount, expectedIds.size(),
+                name,
+                experimentCount,
+                cpuNanos / 1e9,
+                setCount,
+                findingIdsBySet.size(),
+                defectCount,
+                expectedIds.size(),
                 hasVerdict ? verdict : "none");
     }
 }

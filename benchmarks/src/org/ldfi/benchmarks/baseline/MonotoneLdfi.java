@@ -90,7 +90,9 @@ final class MonotoneLdfi {
     private int[] runCandidate(FaultSet candidate) {
         CheckedEvidence checked = runner.runSet(candidate);
         if (checked.judgement().outcome() != Outcome.PASS) {
-            return candidate.faults().stream().mapToInt(fault -> -points.findId(fault) - 1).toArray();
+            return candidate.faults().stream()
+                    .mapToInt(fault -> -points.findId(fault) - 1)
+                    .toArray();
         }
         Set<Fault> support = new LinkedHashSet<>();
         collectSupport(checked.root(), "", support);

@@ -65,13 +65,15 @@ final class RandomInjection {
 
     /** Draws from three pools: revealed points, crashes (which are few and affect many calls), and all points. */
     private void addFaults(Set<Fault> injected, List<Fault> points, List<Fault> revealed) {
-        List<Fault> crashes = points.stream().filter(point -> point.kind() == FaultKind.CRASH).toList();
+        List<Fault> crashes =
+                points.stream().filter(point -> point.kind() == FaultKind.CRASH).toList();
         for (int count = 0; count < faultsPerStep; count++) {
             int choice = random.nextInt(8);
             List<Fault> pool = choice < 3 && !revealed.isEmpty() ? revealed : choice == 3 ? crashes : points;
             Fault fault = pickFault(pool);
             if (injected.add(fault)
-                    && failingSetsByFault.getOrDefault(fault, List.of()).stream().anyMatch(set -> injected.containsAll(set.faults()))) {
+                    && failingSetsByFault.getOrDefault(fault, List.of()).stream()
+                            .anyMatch(set -> injected.containsAll(set.faults()))) {
                 injected.remove(fault);
             }
         }
@@ -82,7 +84,10 @@ final class RandomInjection {
         Fault fault = pool.get(random.nextInt(pool.size()));
         for (int draw = random.nextBoolean() ? 7 : 0; draw > 0; draw--) {
             Fault other = pool.get(random.nextInt(pool.size()));
-            fault = other.kind() == fault.kind() && other.subject().length() < fault.subject().length() ? other : fault;
+            fault = other.kind() == fault.kind()
+                            && other.subject().length() < fault.subject().length()
+                    ? other
+                    : fault;
         }
         return fault;
     }
@@ -112,7 +117,9 @@ final class RandomInjection {
             remaining = remaining.subList(0, failingLength - 1);
         }
         for (Fault fault : necessary.faults()) {
-            failingSetsByFault.computeIfAbsent(fault, unused -> new ArrayList<>()).add(necessary);
+            failingSetsByFault
+                    .computeIfAbsent(fault, unused -> new ArrayList<>())
+                    .add(necessary);
         }
     }
 

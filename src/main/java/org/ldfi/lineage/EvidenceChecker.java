@@ -103,14 +103,14 @@ public final class EvidenceChecker {
 
     private static String describeProblem(Evidence evidence, SpanTree.Problem problem) {
         StringBuilder text = new StringBuilder(getReason(evidence));
-text.append(text.isEmpty() ? "" : "; ").append("the evidence has ").append(problem.description());
+        text.append(text.isEmpty() ? "" : "; ").append("the evidence has ").append(problem.description());
         SpanNode node = problem.node();
         if (node != null) {
             text.append(" at span '").append(node.getName()).append('\'');
             String path = node.scope.getPath();
             text.append(path.isEmpty() || path.equals(node.getName()) ? "" : " of " + path);
         }
-        
+
         return text.toString();
     }
 

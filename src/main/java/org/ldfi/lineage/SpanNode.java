@@ -11,12 +11,12 @@ import org.ldfi.model.TraceNode;
 /** A span of a run's evidence, linked to its children. */
 final class SpanNode implements TraceNode {
     /** Shared and never modified. It is an ArrayList so that calls on {@link #children} have one receiver class. */
-private static final List<SpanNode> NO_CHILDREN = new ArrayList<>(0);
+    private static final List<SpanNode> NO_CHILDREN = new ArrayList<>(0);
 
-private static final int MAX_PAIRWISE_CHILD_COUNT = 8;
+    private static final int MAX_PAIRWISE_CHILD_COUNT = 8;
 
-final Span span;
-List<SpanNode> children = NO_CHILDREN;
+    final Span span;
+    List<SpanNode> children = NO_CHILDREN;
     /** A hash of the names from the root down to this span. */
     long positionHash;
     /** The nearest enclosing rpc span. */
@@ -30,7 +30,7 @@ List<SpanNode> children = NO_CHILDREN;
     void addChild(SpanNode child) {
         if (children.isEmpty()) {
             children = new ArrayList<>(2);
-}
+        }
         children.add(child);
     }
 

@@ -1,6 +1,5 @@
 package org.ldfi.lineage;
 
-
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
@@ -118,7 +117,7 @@ final class SpanTree {
             SpanNode node = queue[head];
             digest += EvidenceDigest.hashSpan(node.positionHash, node.span);
             if (node.getKind() instanceof SpanKind.Rpc rpc) {
-                
+
                 node.scope = node.scope.enterRpc(node.getName(), rpc.instance());
                 if (!paths.add(node.scope)) {
                     recordProblem("two rpc spans with the same path", node);
@@ -126,16 +125,15 @@ final class SpanTree {
             }
             recordProblem(checks.findProblem(node), node);
             if (node.hasRepeatedChildName()) {
-recordProblem("two children with the same name", node);
-}
-node.sortChildren();
+                recordProblem("two children with the same name", node);
+            }
+            node.sortChildren();
             int childCount = node.children.size();
             for (int index = 0; index < childCount; index++) {
                 SpanNode child = node.children.get(index);
                 child.scope = node.scope;
                 child.positionHash = EvidenceDigest.hashPosition(node.positionHash, child.span);
                 queue[queueSize++] = child;
-                
             }
         }
         if (queueSize < nodes.length) {

@@ -13,12 +13,14 @@ final class DeterminismCheck {
         this.experiments = experiments;
     }
 
-    @Nullable String getTargetVersion() {
+    @Nullable
+    String getTargetVersion() {
         return targetVersion;
     }
 
     /** Returns how {@code judgement}, a result of {@code row}, contradicts an earlier result, or null. */
-    @Nullable String findDisagreement(int row, Judgement judgement) {
+    @Nullable
+    String findDisagreement(int row, Judgement judgement) {
         if (judgement.nondeterminism() != null) {
             return "the target is not deterministic under " + describeExperiment(experiments.getExperiment(row)) + ": "
                     + judgement.nondeterminism();
