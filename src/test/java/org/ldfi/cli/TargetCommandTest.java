@@ -1,0 +1,104 @@
+package org.ldfi.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+import static org.ldfi.cli.Examples.CHECKOUT_COMMAND;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Outcome;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.FindingRecord;
+
+/** Campaigns on an external command. */
+@Timeout(300)
+class TargetCommandTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void campaignAgreesWithTheOracleAndReplays() {
+        runCampaign(CHECKOUT_COMMAND).assertExitCode(ExitCode.FINDINGS);
+
+        CommandResult oracle =
+                runLdfi("exhaustive", "--target-command", CHECKOUT_COMMAND, "--max-faults", 2, "--workers", 2);
+        assertThat(runLdfi("fault-sets", getOutput()).out()).isNotEmpty().isEqualTo(oracle.out());
+        assertThat(readResult().scope().targetVersion()).isEqualTo("checkout");
+        runLdfi("replay", getOutput(), readResult().findings().get(0).id()).assertExitCode(ExitCode.OK);
+        runCampaign(CHECKOUT_COMMAND).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
+    void changedVersionIsRefusedByRunAndReplay() throws IOException {
+        Path script = Files.writeString(directory.resolve("target.sh"), "exec " + CHECKOUT_COMMAND);
+        String command = "sh '" + script + "'";
+        runCampaign(command).assertExitCode(ExitCode.FINDINGS);
+        String findingId = readResult().findings().get(0).id();
+
+        Files.writeString(script, "exec " + CHECKOUT_COMMAND + " --idempotent");
+
+        runCampaign(command).assertRefused("version 'checkout'", "now reports 'checkout-idempotent'");
+        runLdfi("replay", getOutput(), findingId).assertRefused("now reports 'checkout-idempotent'");
+        runLdfi("replay", getOutput(), findingId, "--target-command", command).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
+    void storedVerdictOfATargetWithNoVersionIsNotRepeated() {
+        String command = CHECKOUT_COMMAND + " --idempotent | sed -u 's/\"version\"/\"ignored\"/'";
+        runCampaign(command).assertExitCode(ExitCode.OK);
+
+        runCampaign(command).assertRefused("no version shows that the target is unchanged");
+    }
+
+    @Test
+    void unstructuredTargetAnnouncesItsCost() {
+        CommandResult run = runCampaign(CHECKOUT_COMMAND + " | sed -u 's/\"structured\"/\"ignored\"/'");
+
+        assertThat(run.assertExitCode(ExitCode.FINDINGS).err())
+                .contains("is not structured, so the search needs about");
+    }
+
+    @Test
+    void targetThatNeverAnswersIsMissingEvidenceAndReplays() {
+        runLdfi("run", "--target-command", "cat >/dev/null", "--experiment-timeout", "100ms", "-o", getOutput())
+                .assertExitCode(ExitCode.FINDINGS);
+
+        FindingRecord finding = readResult().findings().get(0);
+        assertThat(finding.kind()).isEqualTo(Outcome.MISSING_EVIDENCE);
+        assertThat(finding.faults()).isEqualTo(FaultSet.EMPTY);
+        runLdfi("replay", getOutput(), finding.id()).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void scopeWithNoPointsGivesNoVerdict() {
+        runLdfi("run", "--target-command", CHECKOUT_COMMAND, "--include", "crash:paymnt*", "-o", getOutput())
+                .assertRefused("no injection points", "--include 'crash:paymnt*'");
+
+        assertThat(getOutput().resolve("result.json")).doesNotExist();
+    }
+
+    @Test
+    void injectNamesAFaultThatTheRunDidNotReach() {
+        CommandResult inject = runLdfi("inject", "--target-command", CHECKOUT_COMMAND, "--fault", "crash:paymnt.0");
+
+        assertThat(inject.err()).contains("did not reach crash:paymnt.0", "did you mean 'crash:payment.0'?");
+    }
+
+    private CommandResult runCampaign(String command) {
+        return runLdfi("run", "--target-command", command, "--max-faults", 2, "--workers", 2, "--output", getOutput());
+    }
+
+    private Path getOutput() {
+        return directory.resolve("output");
+    }
+
+    private CampaignResult readResult() {
+        return CampaignDirectory.open(getOutput()).readResult();
+    }
+}
