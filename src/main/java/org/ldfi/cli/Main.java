@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.model.InputException;
 import org.ldfi.model.TargetException;
@@ -19,7 +21,16 @@ public final class Main {
     public static void main(String[] arguments) {
         PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
         PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
-        System.exit(execute(out, err, arguments));
+        int exitCode = execute(out, err, arguments);
+        // PrintWriter hides a failed write, and a list that a full disk has cut short must not look complete.
+        if (out.checkError()) {
+            exitCode = ExitCode.INTERNAL_ERROR;
+            // A pipe that its reader has closed, as head does, needs no message.
+            if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+                err.println("ldfi: cannot write to standard output");
+            }
+        }
+        System.exit(exitCode);
     }
 
     /** Runs one command in this process and returns its exit code. */
