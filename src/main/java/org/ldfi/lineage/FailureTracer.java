@@ -64,7 +64,7 @@ final class FailureTracer {
 
     /** Descends one level, or returns the cause if the result of the current node originates in it. */
     private @Nullable Cause followResult() {
-        List<TraceNode> children = node.getChildren();
+        List<TraceNode> children = SpanNames.listChildrenThroughAttempts(node);
         String result = node.getResult();
         if (node.getKind() instanceof SpanKind.Rpc rpc) {
             if (children.isEmpty() || (isFailure(result) && !hasFailedHandler(node))) {

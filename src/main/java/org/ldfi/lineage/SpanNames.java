@@ -1,5 +1,9 @@
 package org.ldfi.lineage;
 
+import java.util.List;
+import java.util.stream.Stream;
+import org.ldfi.model.TraceNode;
+
 /** The naming conventions of the mesh format. A name that does not follow them is returned whole. */
 public final class SpanNames {
     private SpanNames() {}
@@ -17,6 +21,14 @@ public final class SpanNames {
     /** Returns whether a target generated {@code name}, such as {@code (body)}, for a span that users do not name. */
     public static boolean isGeneratedName(String name) {
         return name.startsWith("(");
+    }
+
+    /** Returns the children of {@code span}, with each {@code (attempt-N)} replaced by its own children. */
+    public static List<TraceNode> listChildrenThroughAttempts(TraceNode span) {
+        return span.getChildren().stream()
+                .flatMap(child ->
+                        child.getName().startsWith("(attempt-") ? child.getChildren().stream() : Stream.of(child))
+                .toList();
     }
 
     private static String removeIndex(String name, char separator) {

@@ -31,6 +31,13 @@ public final class Rule {
         this.index = index;
     }
 
+    /** Returns the handler that this rule is nested in, which may be this rule, or else the root. */
+    public Rule getHandler() {
+        return parents.isEmpty() || parents.get(0).scope.depth() < scope.depth()
+                ? this
+                : parents.get(0).getHandler();
+    }
+
     /** Returns the distinct counters that this rule's own children test. */
     public List<Counter> listTestedCounters() {
         return children.stream()

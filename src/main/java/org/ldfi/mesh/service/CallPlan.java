@@ -16,6 +16,7 @@ final class CallPlan extends Plan {
     private final Counter.@Nullable Test budget;
     private final Counter.@Nullable Test breaker;
     private final List<AttemptPlan> attempts;
+    private final List<Header> nestedHeaders;
     private final String[] budgetTestNames;
     private final String[] budgetAddNames;
     private final String[] breakerAddNames;
@@ -31,6 +32,10 @@ final class CallPlan extends Plan {
         breaker = createTest(action.circuitBreaker(), counters);
         attempts = IntStream.rangeClosed(1, action.attempts())
                 .mapToObj(number -> new AttemptPlan(stepName + "@" + number, callIndex))
+                .toList();
+        boolean isNested = action.attempts() > 2 || budget != null || breaker != null;
+        nestedHeaders = IntStream.range(1, isNested ? action.attempts() : 1)
+                .mapToObj(number -> Header.of("(attempt-" + number + ")"))
                 .toList();
         budgetTestNames = createNames("budget", budget);
         budgetAddNames = createNames("budget-add", budget);
@@ -74,28 +79,27 @@ final class CallPlan extends Plan {
         }
     }
 
-    private final class CallActivity extends Activity {
-        CallActivity(Parent parent, int stage, int childIndex) {
+    /** A span that makes an attempt and decides whether another one follows. */
+    private abstract class RetryingActivity extends Activity {
+        RetryingActivity(Header header, Parent parent, int stage, int childIndex) {
             super(header, parent, stage, childIndex);
         }
 
-        void startAttempt(int attemptIndex) {
-            startChild(attempts.get(attemptIndex), attemptIndex);
-        }
+        /** Continues after the backoff, when the retry budget has allowed the next attempt. */
+        abstract void retry(int attemptIndex, Result previousResult);
 
-        @Override
-        public void acceptChildResult(int attemptIndex, Result result) {
+        final void decideRetry(int attemptIndex, Result result) {
             if (breaker != null && !result.isSuccess()) {
                 incrementCounter(breakerAddNames[attemptIndex], breaker.counter());
             }
             if (attemptIndex + 1 < action.attempts() && contains(retryMask, result)) {
-                schedule(action.backoffMs(), () -> startRetry(attemptIndex + 1, result));
+                schedule(action.backoffMs(), () -> checkBudget(attemptIndex + 1, result));
             } else {
                 finish(result);
             }
         }
 
-        private void startRetry(int attemptIndex, Result previousResult) {
+        private void checkBudget(int attemptIndex, Result previousResult) {
             if (budget != null) {
                 if (testCounter(budgetTestNames[attemptIndex], budget)) {
                     finish(previousResult);
@@ -103,7 +107,60 @@ final class CallPlan extends Plan {
                 }
                 incrementCounter(budgetAddNames[attemptIndex], budget.counter());
             }
+            retry(attemptIndex, previousResult);
+        }
+    }
+
+    private final class CallActivity extends RetryingActivity {
+        private @Nullable NestedAttempt nestedAttempt;
+
+        CallActivity(Parent parent, int stage, int childIndex) {
+            super(header, parent, stage, childIndex);
+        }
+
+        void startAttempt(int attemptIndex) {
+            nestedAttempt =
+                    attemptIndex < nestedHeaders.size() ? new NestedAttempt(this, getNextStage(), attemptIndex) : null;
+            (nestedAttempt == null ? this : nestedAttempt).startChild(attempts.get(attemptIndex), attemptIndex);
+        }
+
+        @Override
+        void retry(int attemptIndex, Result previousResult) {
             startAttempt(attemptIndex);
+        }
+
+        @Override
+        public void acceptChildResult(int attemptIndex, Result result) {
+            if (nestedAttempt == null) {
+                decideRetry(attemptIndex, result);
+            } else if (nestedAttempt.isRetried) {
+                startAttempt(attemptIndex + 1);
+            } else {
+                finish(result);
+            }
+        }
+    }
+
+    /**
+     * Ends with {@code retry} whichever way its attempt failed, so that the search needs the sum of the attempts'
+     * histories and not their product.
+     */
+    private final class NestedAttempt extends RetryingActivity {
+        private boolean isRetried;
+
+        NestedAttempt(Parent parent, int stage, int attemptIndex) {
+            super(nestedHeaders.get(attemptIndex), parent, stage, attemptIndex);
+        }
+
+        @Override
+        void retry(int attemptIndex, Result previousResult) {
+            isRetried = true;
+            finish(previousResult, "retry");
+        }
+
+        @Override
+        public void acceptChildResult(int attemptIndex, Result result) {
+            decideRetry(attemptIndex, result);
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.ldfi.report.trace;
 
+import org.ldfi.lineage.SpanNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,7 +40,7 @@ public record RunNode(TraceNode span, CallSite site, List<Fault> faults, List<Ru
         }
         List<RunNode> children = new ArrayList<>();
         if (depth < MAX_DEPTH) {
-            for (TraceNode childSpan : span.getChildren()) {
+            for (TraceNode childSpan : SpanNames.listChildrenThroughAttempts(span)) {
                 RunNode child = buildSubtree(childSpan, site, faults, depth + 1);
                 children.add(child);
                 callCount += child.callCount();

@@ -70,6 +70,7 @@ final class CounterRepair {
             Node node = nodes.poll();
             reached = node.moves().stream().anyMatch(move -> tryFaults(Route.unionFaults(node.faults(), move)));
         }
+
         return reached;
     }
 

@@ -100,7 +100,7 @@ public final class GuardedWorker implements StrategyWorker {
             WitnessPlanner.planWitnesses(workspace, job, candidates);
         }
         LongList unfinishedKeys =
-                job.getRunCount() > 0 && candidates.getCandidates().size() > Integer.getInteger("skip", 10)
+                job.getRunCount() > 0 && candidates.getCandidates().size() > Integer.getInteger("skip", 20)
                         ? LongList.of()
                         : HypothesisGoal.searchRules(workspace, job, candidates);
         answer.message

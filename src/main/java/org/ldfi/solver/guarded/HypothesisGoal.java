@@ -2,6 +2,7 @@ package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -26,6 +27,8 @@ final class HypothesisGoal implements Goal {
 
     private final Workspace workspace;
     private final Rule rule;
+    private final Rule handler;
+    private final List<Counter> ownCounters;
     private final Site detachedSite;
     private final CandidateSet candidates;
     private final int candidateLimit;
@@ -35,6 +38,8 @@ final class HypothesisGoal implements Goal {
     private HypothesisGoal(Workspace workspace, Rule rule, Site detachedSite, CandidateSet candidates, int limit) {
         this.workspace = workspace;
         this.rule = rule;
+        handler = rule.getHandler();
+        ownCounters = rule.listTestedCounters();
         this.detachedSite = detachedSite;
         this.candidates = candidates;
         candidateLimit = limit;
@@ -64,28 +69,34 @@ final class HypothesisGoal implements Goal {
 
     /** Returns false if the search stopped at the work limit. */
     private boolean searchRule(Job job) {
-        if (!rule.contextual) {
-            LongSet keys = new LongOpenHashSet();
-            trackOwnCounters(() -> workspace.evaluator.inspectRule(
-                    rule, detachedSite, 0, job.getSize(), (key, bounds) -> keys.add(key)));
-            isLocallyReachable = key -> keys.contains(key);
-            if (keys.longStream().noneMatch(candidates::needsWitness)) {
+        if (!handler.contextual) {
+            LongSet keys = new LongLinkedOpenHashSet();
+            workspace.evaluator.inspectRule(rule, detachedSite, 0, job.getSize(), (key, bounds) -> keys.add(key));
+            keys.removeIf((long key) -> !candidates.needsWitness(key) || contradictsOwnAdditions(key, job.getSize()));
+            if (keys.isEmpty()) {
                 return true;
             }
+            isLocallyReachable = keys::contains;
         }
         updateGoal();
         return findGlobalAlarm(job.getSize()) == null || BranchAndBound.search(workspace, this, job);
     }
 
+    private boolean contradictsOwnAdditions(long hypothesisKey, int budget) {
+        if (ownCounters.isEmpty()) {
+            return false;
+        }
+        workspace.evaluator.setGoal(rule, key -> key == hypothesisKey);
+        return findLocalAlarm(budget) == null;
+    }
+
     @Override
     public @Nullable Bound findAlarm(int budget) {
 
-        // Without injected drops, the rule behaves alike at all its sites, so it can be bounded without its ancestors.
-        if (!rule.contextual
+        // Without injected drops, a handler behaves alike at all its sites, so it can be bounded without its callers.
+        if (!handler.contextual
                 && workspace.scenario.getInjectedFaults().intStream().allMatch(fault -> fault >= 0)) {
-            Bound[][] bounds = new Bound[1][];
-            trackOwnCounters(() -> bounds[0] = workspace.evaluator.boundRule(rule, detachedSite, 0, budget));
-            Bound local = Goal.findCheapest(bounds[0], Bound::reachesGoal);
+            Bound local = findLocalAlarm(budget);
             if (local == null || local.getSharedCount() > 0) {
                 return local;
             }
@@ -97,14 +108,15 @@ final class HypothesisGoal implements Goal {
         workspace.evaluator.setGoal(rule, isLocallyReachable.and(candidates::needsWitness));
     }
 
-    /** Within one rule, tracking is cheap, and it rules out histories that contradict their own additions. */
-    private void trackOwnCounters(Runnable action) {
-        List<Counter> counters = rule.listTestedCounters().stream()
+    /** Within one handler, tracking the rule's own counters is cheap. Additions may still come from outside. */
+    private @Nullable Bound findLocalAlarm(int budget) {
+        List<Counter> counters = ownCounters.stream()
                 .filter(counter -> !workspace.scenario.isOn(counter.variable))
                 .toList();
         counters.forEach(counter -> workspace.scenario.setTracked(counter, true));
-        action.run();
+        Bound[] bounds = workspace.evaluator.boundRule(handler, detachedSite, 0, budget);
         counters.forEach(counter -> workspace.scenario.setTracked(counter, false));
+        return Goal.findCheapest(bounds, Bound::reachesGoal);
     }
 
     private @Nullable Bound findGlobalAlarm(int budget) {

@@ -131,7 +131,11 @@ final class RouteMap {
                 });
         starts.forEach((key, start) -> {
             if (start.costs().isPossible()) {
-                Route route = entry.route().extend(start.cheapest(), workspace.sites, false);
+                Route route = entry.route()
+                        .extend(
+                                start.cheapest(),
+                                workspace.sites,
+                                start.cheapest().getCost() > 0);
                 addEntries(
                         key.child(),
                         start,

@@ -1,125 +1,87 @@
 package org.ldfi.solver.guarded.bounds;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
-import org.ldfi.lineage.graph.Keys;
 
 /**
  * The additions to tracked counters in a bound's runs, and the constraints that its assumed test results put on the
  * rest of the run. It is immutable.
  *
- * <p>A test is compared with an addition where their spans are combined, at their lowest common ancestor. A delay
- * before that ancestor moves both alike, so it costs no precision.
+ * <p>Two events are compared where their spans are combined, at their lowest common ancestor. A delay before that
+ * ancestor moves both alike, so it costs no precision.
  */
 final class CounterEvents {
+    private static final CounterEvent[] NONE = {};
+
     /** The result of a combination in which a false test certainly sees too many additions. */
-    static final CounterEvents INFEASIBLE = new CounterEvents(new Event[0]);
-
-    private static final Comparator<Event> ORDER = (left, right) -> {
-        int order = left.counter.index - right.counter.index;
-        order = order != 0 ? order : left.type.compareTo(right.type);
-        return order != 0 ? order : left.type == Type.TRUE_TEST ? right.count - left.count : left.count - right.count;
-    };
-
-    private enum Type {
-        /** The additions of a counter are order statistics: each of the three times is sorted by itself. */
-        ADDITION,
-        /** At most {@code count} more additions may precede it. */
-        FALSE_TEST,
-        /** At least {@code count} more additions must precede it. */
-        TRUE_TEST
-    }
-
-    /**
-     * @param minMs the earliest time from the span's start
-     * @param maxMs the latest time from the span's start
-     * @param overhangMs the latest time from the span's end, which is positive only for abandoned work
-     */
-    private record Event(Counter counter, Type type, int count, long minMs, long maxMs, long overhangMs) {
-        Event withCount(int newCount) {
-            return new Event(counter, type, newCount, minMs, maxMs, overhangMs);
-        }
-
-        /** Keeps only the times that this type is compared by, so that more bounds cover each other. */
-        Event withTimes(long newMinMs, long newMaxMs, long newOverhangMs) {
-            return switch (type) {
-                case ADDITION -> new Event(counter, type, count, newMinMs, newMaxMs, newOverhangMs);
-                case FALSE_TEST -> new Event(counter, type, count, newMinMs, 0, 0);
-                case TRUE_TEST -> new Event(counter, type, count, 0, newMaxMs, newOverhangMs);
-            };
-        }
-    }
+    static final CounterEvents INFEASIBLE = new CounterEvents(NONE);
 
     /** Equal for events that differ only in their times. */
     final long signature;
 
-    private final Event[] events;
+    private final CounterEvent[] events;
 
-    private CounterEvents(Event[] events) {
+    private CounterEvents(CounterEvent... events) {
         this.events = events;
         long hash = 0;
-        for (Event event : events) {
-            hash = Keys.combine(
-                    hash, (long) event.count << 32 | (long) event.counter.index << 2 | event.type.ordinal());
+        for (CounterEvent event : events) {
+            hash += event.hashSignature();
         }
         signature = hash;
     }
 
-    private CounterEvents(Event[] events, long signature) {
+    private CounterEvents(CounterEvent[] events, long signature) {
         this.events = events;
         this.signature = signature;
     }
 
     static CounterEvents ofAddition(Counter counter) {
-        return new CounterEvents(new Event[] {new Event(counter, Type.ADDITION, 0, 0, 0, 0)});
+        return new CounterEvents(new CounterEvent(counter, CounterEvent.Type.ADDITION, 0, 0, 0, 0, 0));
     }
 
     /** Requires {@code test.atLeast > 0}. */
     static CounterEvents ofTest(Child.CounterTest test, boolean result) {
+        Counter counter = test.counter;
+        int threshold = test.atLeast;
         long timeMs = test.isFinal ? Derivation.NEVER_MS : 0;
-        Event event = result
-                ? new Event(test.counter, Type.TRUE_TEST, test.atLeast, 0, timeMs, timeMs)
-                : new Event(test.counter, Type.FALSE_TEST, test.atLeast - 1, timeMs, 0, 0);
-        return new CounterEvents(new Event[] {event});
+        if (!result) {
+            return new CounterEvents(
+                    new CounterEvent(counter, CounterEvent.Type.FALSE_TEST, threshold, threshold - 1, timeMs, 0, 0));
+        }
+        return new CounterEvents(
+                new CounterEvent(counter, CounterEvent.Type.TRUE_TEST, 0, threshold, 0, timeMs, timeMs),
+                new CounterEvent(counter, CounterEvent.Type.REACHED, 0, threshold, 0, timeMs, timeMs));
     }
 
     boolean needsAdditions() {
-        return Arrays.stream(events).anyMatch(event -> event.type == Type.TRUE_TEST);
+        return Arrays.stream(events).anyMatch(event -> event.type() == CounterEvent.Type.TRUE_TEST);
     }
 
     /** Returns the events of a span that starts earlier by a time in the given range and ends at least later. */
     CounterEvents shift(long minLeadMs, long maxLeadMs, long minTailMs) {
-        Event[] shifted = new Event[events.length];
-        for (int index = 0; index < events.length; index++) {
-            Event event = events[index];
-            shifted[index] =
-                    event.withTimes(event.minMs + minLeadMs, event.maxMs + maxLeadMs, event.overhangMs - minTailMs);
+        if (maxLeadMs == 0 && minTailMs == 0) {
+            return this;
         }
-        return new CounterEvents(shifted, signature);
+        return mapEvents(event -> event.with(
+                event.count(), event.minMs() + minLeadMs, event.maxMs() + maxLeadMs, event.overhangMs() - minTailMs));
     }
 
     /** Returns the events of a span that ends at {@code endMs}, whatever its children do. */
     CounterEvents endAt(long endMs) {
-        Event[] moved = new Event[events.length];
-        Arrays.setAll(
-                moved,
-                index ->
-                        events[index].withTimes(events[index].minMs, events[index].maxMs, events[index].maxMs - endMs));
-        return new CounterEvents(moved, signature);
+        return mapEvents(event -> event.with(event.count(), event.minMs(), event.maxMs(), event.maxMs() - endMs));
     }
 
     boolean covers(CounterEvents other) {
         for (int index = 0; index < events.length; index++) {
-            Event own = events[index];
-            Event covered = other.events[index];
-            if (own.minMs > covered.minMs || own.maxMs < covered.maxMs || own.overhangMs < covered.overhangMs) {
+            CounterEvent own = events[index];
+            CounterEvent covered = other.events[index];
+            if (own.minMs() > covered.minMs()
+                    || own.maxMs() < covered.maxMs()
+                    || own.overhangMs() < covered.overhangMs()) {
                 return false;
             }
         }
@@ -128,14 +90,15 @@ final class CounterEvents {
 
     /** Returns events that cover these and {@code other}, which has the same signature. */
     CounterEvents widen(CounterEvents other) {
-        Event[] widened = new Event[events.length];
+        CounterEvent[] widened = new CounterEvent[events.length];
         for (int index = 0; index < events.length; index++) {
-            Event own = events[index];
-            Event added = other.events[index];
-            widened[index] = own.withTimes(
-                    Math.min(own.minMs, added.minMs),
-                    Math.max(own.maxMs, added.maxMs),
-                    Math.max(own.overhangMs, added.overhangMs));
+            CounterEvent own = events[index];
+            CounterEvent added = other.events[index];
+            widened[index] = own.with(
+                    own.count(),
+                    Math.min(own.minMs(), added.minMs()),
+                    Math.max(own.maxMs(), added.maxMs()),
+                    Math.max(own.overhangMs(), added.overhangMs()));
         }
         return new CounterEvents(widened, signature);
     }
@@ -143,122 +106,105 @@ final class CounterEvents {
     static @Nullable CounterEvents combineSequential(Bound first, Bound second) {
         if (first.events == null) {
             return second.events == null ? null : second.events.shift(first.minMs, first.maxMs, 0);
+        } else if (second.events == null) {
+            return first.events.shift(0, 0, second.minMs);
         }
-        List<Event> combined = new ArrayList<>();
-        for (Event event : first.events.events) {
-
-            int seenCount = countAdditions(
-                    second,
-                    event,
-                    addition -> event.type == Type.TRUE_TEST
-                            ? addition.minMs < event.overhangMs
-                            : first.maxMs + addition.maxMs < event.minMs);
-            combined.add(event.withCount(event.count - seenCount)
-                    .withTimes(event.minMs, event.maxMs, event.overhangMs - second.minMs));
+        CounterEvent[] combined = new CounterEvent[first.events.events.length + second.events.events.length];
+        int size = 0;
+        for (CounterEvent event : first.events.events) {
+            int count = event.count();
+            for (CounterEvent later : second.events.events) {
+                count -= event.countUse(
+                        later, event.minMs() - first.maxMs - later.maxMs(), event.overhangMs() - later.minMs());
+            }
+            combined[size++] = event.with(count, event.minMs(), event.maxMs(), event.overhangMs() - second.minMs);
         }
-        for (Event event : listEvents(second)) {
-            int seenCount = countAdditions(
-                    first,
-                    event,
-                    addition -> event.type == Type.TRUE_TEST
-                            ? addition.minMs - first.maxMs < event.maxMs
-                            : addition.overhangMs < event.minMs);
-            combined.add(event.withCount(event.count - seenCount)
-                    .withTimes(event.minMs + first.minMs, event.maxMs + first.maxMs, event.overhangMs));
+        for (CounterEvent event : second.events.events) {
+            int count = event.count();
+            for (CounterEvent earlier : first.events.events) {
+                count -= event.countUse(
+                        earlier, event.minMs() - earlier.overhangMs(), event.maxMs() + first.maxMs - earlier.minMs());
+            }
+            combined[size++] =
+                    event.with(count, event.minMs() + first.minMs, event.maxMs() + first.maxMs, event.overhangMs());
         }
         return normalizeEvents(combined);
     }
 
     static @Nullable CounterEvents combineParallel(Bound first, Bound second) {
-        if (first.events == null && second.events == null) {
-            return null;
+        if (first.events == null) {
+            return second.events == null ? null : second.events.placeBeside(first);
+        } else if (second.events == null) {
+            return first.events.placeBeside(second);
         }
-        List<Event> combined = new ArrayList<>();
-        addBeside(first, second, combined);
-        addBeside(second, first, combined);
+        CounterEvent[] left = first.events.placeBeside(second).events;
+        CounterEvent[] right = second.events.placeBeside(first).events;
+        CounterEvent[] combined = Arrays.copyOf(left, left.length + right.length);
+        System.arraycopy(right, 0, combined, left.length, right.length);
         return normalizeEvents(combined);
     }
 
-    private static void addBeside(Bound own, Bound sibling, List<Event> combined) {
-        for (Event event : listEvents(own)) {
-            int seenCount = countAdditions(
-                    sibling,
-                    event,
-                    addition ->
-                            event.type == Type.TRUE_TEST ? addition.minMs < event.maxMs : addition.maxMs < event.minMs);
-            combined.add(event.withCount(event.count - seenCount)
-                    .withTimes(event.minMs, event.maxMs, Math.min(event.overhangMs, event.maxMs - sibling.minMs)));
-        }
-    }
-
-    private static Event[] listEvents(Bound bound) {
-        return (bound.events == null ? INFEASIBLE : bound.events).events;
-    }
-
-    /** Counts the additions in {@code bound} that may precede a true test, or must precede a false one. */
-    private static int countAdditions(Bound bound, Event test, Predicate<Event> precedes) {
-        int count = 0;
-        if (test.type != Type.ADDITION) {
-            for (Event event : listEvents(bound)) {
-                count += event.type == Type.ADDITION && event.counter == test.counter && precedes.test(event) ? 1 : 0;
+    private CounterEvents placeBeside(Bound sibling) {
+        CounterEvent[] others = sibling.events == null ? NONE : sibling.events.events;
+        return mapEvents(event -> {
+            int count = event.count();
+            for (CounterEvent other : others) {
+                count -= event.countUse(other, event.minMs() - other.maxMs(), event.maxMs() - other.minMs());
             }
-        }
-        return count;
+            return event.with(
+                    count, event.minMs(), event.maxMs(), Math.min(event.overhangMs(), event.maxMs() - sibling.minMs));
+        });
     }
 
-    private static @Nullable CounterEvents normalizeEvents(List<Event> events) {
-        events.sort(ORDER);
-        List<Event> kept = new ArrayList<>(events.size());
+    /** The signature stays valid only if {@code mapper} keeps the counts. */
+    private CounterEvents mapEvents(UnaryOperator<CounterEvent> mapper) {
+        CounterEvent[] mapped = new CounterEvent[events.length];
+        for (int index = 0; index < events.length; index++) {
+            mapped[index] = mapper.apply(events[index]);
+        }
+        return new CounterEvents(mapped, signature);
+    }
+
+    /** Keeps one constraint of each counter and type. Leaving one out is sound, and keeps the signatures few. */
+    private static @Nullable CounterEvents normalizeEvents(CounterEvent[] events) {
+        Arrays.sort(events, CounterEvent.ORDER);
+        int size = 0;
         int end;
-        for (int start = 0; start < events.size(); start = end) {
-            Event first = events.get(start);
+        for (int start = 0; start < events.length; start = end) {
+            CounterEvent first = events[start];
             end = start + 1;
-            while (end < events.size()
-                    && events.get(end).counter == first.counter
-                    && events.get(end).type == first.type) {
+            while (end < events.length
+                    && events[end].counter() == first.counter()
+                    && events[end].type() == first.type()) {
                 end++;
             }
-            if (first.type == Type.FALSE_TEST && first.count < 0) {
+            if (first.type() == CounterEvent.Type.ADDITION) {
+                size = keepEarliestAdditions(events, start, end, size);
+            } else if (first.type() == CounterEvent.Type.FALSE_TEST && first.count() < 0) {
                 return INFEASIBLE;
-            } else if (first.type == Type.ADDITION) {
-                keepEarliestAdditions(events.subList(start, end), kept);
-            } else {
-                keepStrictestTest(events.subList(start, end), kept);
+            } else if (first.type() == CounterEvent.Type.FALSE_TEST || first.count() > 0) {
+                events[size++] = first;
             }
         }
-        return kept.isEmpty() ? null : new CounterEvents(kept.toArray(new Event[0]));
+        return size == 0 ? null : new CounterEvents(Arrays.copyOf(events, size));
     }
 
-    private static void keepEarliestAdditions(List<Event> additions, List<Event> kept) {
-        if (additions.size() == 1) {
-            kept.add(additions.get(0));
-            return;
-        }
-        long[][] times = new long[3][additions.size()];
-        for (int index = 0; index < additions.size(); index++) {
-            times[0][index] = additions.get(index).minMs;
-            times[1][index] = additions.get(index).maxMs;
-            times[2][index] = additions.get(index).overhangMs;
+    /** Writes the order statistics of a range of additions from index {@code size} on, and returns the new size. */
+    private static int keepEarliestAdditions(CounterEvent[] events, int start, int end, int size) {
+        CounterEvent first = events[start];
+        long[][] times = {new long[end - start], new long[end - start], new long[end - start]};
+        for (int index = start; index < end; index++) {
+            times[0][index - start] = events[index].minMs();
+            times[1][index - start] = events[index].maxMs();
+            times[2][index - start] = events[index].overhangMs();
         }
         for (long[] column : times) {
             Arrays.sort(column);
         }
-        Event first = additions.get(0);
-        for (int index = 0; index < Math.min(additions.size(), first.counter.getMaxThreshold()); index++) {
-            kept.add(first.withTimes(times[0][index], times[1][index], times[2][index]));
+        int keptCount = Math.min(end - start, first.counter().getMaxThreshold());
+        for (int index = 0; index < keptCount; index++) {
+            events[size + index] = first.with(0, times[0][index], times[1][index], times[2][index]);
         }
-    }
-
-    /** Leaving out a constraint is sound. One for each counter and result keeps the number of signatures small. */
-    private static void keepStrictestTest(List<Event> tests, List<Event> kept) {
-        Event strictest = tests.get(0);
-        for (Event test : tests) {
-            if (test.count == strictest.count && (test.minMs > strictest.minMs || test.maxMs < strictest.maxMs)) {
-                strictest = test;
-            }
-        }
-        if (strictest.type == Type.FALSE_TEST || strictest.count > 0) {
-            kept.add(strictest);
-        }
+        return size + keptCount;
     }
 }
