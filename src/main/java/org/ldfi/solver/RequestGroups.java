@@ -48,6 +48,13 @@ public final class RequestGroups {
         return groupsByRequest.getOrDefault(request, -1);
     }
 
+    /** Returns the indexes of the requests in the same group as the request {@code requestIndex}. */
+    public BitSet expandRequest(int requestIndex) {
+        BitSet group = new BitSet();
+        group.set(groupsByRequestIndex[requestIndex]);
+        return expandGroups(group);
+    }
+
     /** Returns the indexes of the requests in {@code groups}. */
     public BitSet expandGroups(BitSet groups) {
         BitSet requests = new BitSet();

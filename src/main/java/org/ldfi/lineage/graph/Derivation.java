@@ -1,6 +1,7 @@
 package org.ldfi.lineage.graph;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,15 @@ public final class Derivation {
         List<Hypothesis> hypotheses = new ArrayList<>();
         collectHypotheses(0, hypotheses);
         return hypotheses;
+    }
+
+    /** Returns whether a counter test at or below this span can see an addition that is made at {@code timeMs}. */
+    public boolean hasCounterTestAfter(long timeMs) {
+        return testFilter != 0
+                && Arrays.stream(steps)
+                        .anyMatch(step -> step.child instanceof Child.CounterTest test
+                                ? test.isFinal || step.startMs > timeMs
+                                : step.run.hasCounterTestAfter(timeMs - step.startMs));
     }
 
     private void collectHypotheses(long startMs, List<Hypothesis> hypotheses) {

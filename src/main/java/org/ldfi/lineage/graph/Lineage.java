@@ -86,7 +86,9 @@ public final class Lineage {
                 observation.addAttributeTests(ActionCodec.encodeTest(test));
             }
         }
-        if (root != null && evidence.structured()) {
+        if (root == null) {
+            LossLocator.locateLoss(evidence.spans()).ifPresent(observation::setLostSpans);
+        } else if (evidence.structured()) {
             long key = partition.getGraphKey(experiment.seed(), experiment.request(), evidence.attributesTraced());
             try {
                 SemanticsCheck.checkTrace(experiment, root);

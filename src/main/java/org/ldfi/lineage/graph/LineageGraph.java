@@ -140,8 +140,13 @@ public final class LineageGraph {
             return new Child.Internal(spec, linkRule(owner, scope.enter(spec)));
         } else if (kind instanceof SpanKind.Rpc rpc) {
             Rule handler = linkRule(owner, scope.enter(spec));
-            int[] refusing = internFaults(new Fault(FaultKind.CRASH, rpc.instance()));
-            return new Child.Rpc(spec, rpcNames.intern(spec.name()), handler, refusing, internFaults());
+            String callee = handler.scope.service();
+            int[] refusing =
+                    internFaults(new Fault(FaultKind.CRASH, rpc.instance()), new Fault(FaultKind.OUTAGE, callee));
+            int[] blocking = scope.depth() == 0
+                    ? internFaults()
+                    : internFaults(new Fault(FaultKind.PARTITION, scope.service() + FaultKind.LINK_SEPARATOR + callee));
+            return new Child.Rpc(spec, rpcNames.intern(spec.name()), handler, refusing, blocking);
         } else if (kind instanceof SpanKind.Deadline deadline) {
             Child operand = linkChild(owner, scope.enter(spec), spec.operands().get(0));
             return new Child.Deadline(spec, deadline.timeoutMs(), operand);

@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.SpanKind;
 
 /**
@@ -14,7 +15,7 @@ record RuleScope(long key, int depth, String service) {
 
     RuleScope enter(ChildSpec child) {
         if (child.kind() instanceof SpanKind.Rpc rpc) {
-            String callee = getService(rpc.instance());
+            String callee = SpanNames.getServiceName(rpc.instance());
             long message = rpc.input() == null ? getNestedKey(child) : Keys.hashText(rpc.input());
             return new RuleScope(Keys.combine(message, Keys.hashText(callee) + depth), depth + 1, callee);
         }
@@ -24,10 +25,5 @@ record RuleScope(long key, int depth, String service) {
 
     private long getNestedKey(ChildSpec child) {
         return Keys.combine(key, Keys.hashText(child.name()));
-    }
-
-    private static String getService(String instance) {
-        int separator = instance.lastIndexOf('.');
-        return separator < 0 ? instance : instance.substring(0, separator);
     }
 }

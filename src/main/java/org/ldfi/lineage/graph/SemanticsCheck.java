@@ -8,6 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -24,31 +26,35 @@ final class SemanticsCheck {
     private final Request request;
     private final Map<String, LongList> additionTimes = new HashMap<>();
     private final List<TraceNode> counterTests = new ArrayList<>();
-    private final Set<String> crashedInstances = new HashSet<>();
-    private final Set<String> droppedPaths = new HashSet<>();
+    private final Set<Fault> faults;
 
     private SemanticsCheck(Experiment experiment) {
         request = experiment.request();
-        for (Fault fault : experiment.faults().faults()) {
-            (fault.kind() == FaultKind.CRASH ? crashedInstances : droppedPaths).add(fault.subject());
-        }
+        faults = new HashSet<>(experiment.faults().faults());
     }
 
     /** @throws BrokenPromiseException if a span of {@code root} breaks the rule of its kind */
     static void checkTrace(Experiment experiment, TraceNode root) {
         SemanticsCheck check = new SemanticsCheck(experiment);
         require(root, root.getKind() instanceof SpanKind.Internal);
-        check.checkSpan(root, "");
+        check.checkSpan(root, "", null);
         check.counterTests.forEach(check::checkCounterTest);
     }
 
-    private void checkSpan(TraceNode span, String pathPrefix) {
+    private void checkSpan(TraceNode span, String pathPrefix, @Nullable String instance) {
         List<TraceNode> children = span.getChildren();
         SpanKind kind = span.getKind();
         String childPrefix = pathPrefix;
+        String childInstance = instance;
         if (kind instanceof SpanKind.Rpc rpc) {
             String path = pathPrefix + span.getName();
-            checkRpc(span, rpc, droppedPaths.contains(path));
+            boolean dropped = faults.contains(new Fault(FaultKind.DROP_REQUEST, path))
+                    || faults.contains(new Fault(FaultKind.DROP_RESPONSE, path))
+                    || (instance != null
+                            && faults.contains(
+                                    new Fault(FaultKind.PARTITION, InjectionPoints.getLink(instance, rpc.instance()))));
+            checkRpc(span, rpc, dropped);
+            childInstance = rpc.instance();
             childPrefix = children.isEmpty() ? path : path + "/";
         } else if (kind instanceof SpanKind.Deadline deadline) {
             require(span, children.size() == 1 && children.get(0).getStartMs() == span.getStartMs());
@@ -57,6 +63,8 @@ final class SemanticsCheck {
                     deadline.timeoutMs(),
                     children.get(0).getResult(),
                     children.get(0).getEndMs());
+        } else if (kind instanceof SpanKind.Race) {
+            throw new BrokenPromiseException("the guarded search does not derive races");
         } else if (kind instanceof SpanKind.CounterAdd add) {
             checkLeaf(span, Results.OK);
             additionTimes.computeIfAbsent(add.key(), key -> new LongArrayList()).add(span.getStartMs());
@@ -66,7 +74,7 @@ final class SemanticsCheck {
             checkLeaf(span, String.valueOf(test.matches(request)));
         }
         for (TraceNode child : children) {
-            checkSpan(child, childPrefix);
+            checkSpan(child, childPrefix, childInstance);
         }
     }
 
@@ -74,9 +82,7 @@ final class SemanticsCheck {
         List<TraceNode> children = span.getChildren();
         String result = Results.UNAVAILABLE;
         long answeredMs = span.getStartMs() + rpc.latencyMs();
-        if (children.isEmpty()) {
-            require(span, dropped || crashedInstances.contains(rpc.instance()));
-        } else {
+        if (!children.isEmpty()) {
             TraceNode handler = children.get(0);
             require(span, children.size() == 1 && handler.getKind() instanceof SpanKind.Internal);
             require(span, handler.getStartMs() == answeredMs);

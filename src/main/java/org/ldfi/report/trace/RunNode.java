@@ -1,9 +1,9 @@
 package org.ldfi.report.trace;
 
-import org.ldfi.lineage.SpanNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.SpanKind;

@@ -24,11 +24,11 @@ final class AnswerBuilder {
                 .toList();
     }
 
-    ProposedRun.Builder addRun(Workspace workspace, int classIndex, IntList faults) {
+    ProposedRun.Builder addRun(Workspace workspace, int requestIndex, IntList faults) {
         List<Integer> indexes = encodeFaults(workspace, faults);
         return message.addRunsBuilder()
                 .setSeed(workspace.domain.seed())
-                .setRequestIndex(workspace.getRequestIndex(classIndex))
+                .setRequestIndex(requestIndex)
                 .addAllFaults(indexes);
     }
 }

@@ -36,7 +36,7 @@ final class AuditSampler {
                 // Any member may stand for the class, which tests the promise of traced attributes too.
                 int[] members =
                         workspace.domain.classes().get(classIndex).stream().toArray();
-                answer.addRun(workspace, classIndex, faults).setRequestIndex(members[random.nextInt(members.length)]);
+                answer.addRun(workspace, members[random.nextInt(members.length)], faults);
             }
         }
     }

@@ -29,8 +29,8 @@ final class BranchAndBound {
     private static final int FIRST_LEVEL_PARTS = 64;
 
     private static final int ALARMS_PER_WIDENING = Integer.getInteger("widen", 3);
-    /** Each tracked counter multiplies the size of the bounds; past this many, deriving every last fault is cheaper. */
-    private static final int MAX_TRACKED_FOR_LAST_FAULT = 3;
+    /** Each tracked counter multiplies the size of the bounds; past this many plus the budget, branching is cheaper. */
+    private static final int MAX_TRACKED_COUNTERS = 2;
 
     private final Workspace workspace;
     private final Scenario scenario;
@@ -105,9 +105,8 @@ final class BranchAndBound {
             // The injected set passes, so the bounds are too coarse.
             Refinement refinement =
                     new Refinement(workspace, classes, resolveChoices(alarm).assumptions());
-            Counter counter = budget == 1 && scenario.getTrackedCount() >= MAX_TRACKED_FOR_LAST_FAULT
-                    ? null
-                    : refinement.chooseCounter();
+            Counter counter =
+                    scenario.getTrackedCount() >= MAX_TRACKED_COUNTERS + budget ? null : refinement.chooseCounter();
             if (counter != null) {
                 scenario.setTracked(counter, true);
                 tracked.add(counter);

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.ldfi.lineage.graph.BrokenPromiseException;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
@@ -71,6 +72,10 @@ public final class GuardedStrategy implements Strategy {
 
     @Override
     public void start() {
+        if (options.filter().kinds().stream().anyMatch(FaultKind::isMidRunCrash)) {
+            fallBack("the guarded search does not derive crashes in mid-run");
+            return;
+        }
         int requestCount = options.packing() == SearchOptions.Packing.OFF ? 1 : FIRST_ROUND_REQUESTS;
         for (long seed : options.seeds()) {
             getRequestClasses().stream()

@@ -13,6 +13,7 @@ import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.TraceNode;
+import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyWorker;
@@ -23,11 +24,13 @@ import org.ldfi.solver.guarded.proto.JobKind;
 /** The worker's half of the guarded search: it reduces traces and solves jobs against its copy of the lineage. */
 public final class GuardedWorker implements StrategyWorker {
     private final SearchOptions options;
+    private final RequestGroups requestGroups;
     private final Lineage lineage;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     public GuardedWorker(SearchOptions options) {
         this.options = options;
+        requestGroups = new RequestGroups(options);
         lineage = new Lineage(
                 options.seeds(),
                 options.requests(),
@@ -78,7 +81,7 @@ public final class GuardedWorker implements StrategyWorker {
         SplittableRandom random = new SplittableRandom(job.getRandomSeed());
         try {
             for (int index = 0; index < domains.size(); index++) {
-                Workspace workspace = new Workspace(options, domains.get(index));
+                Workspace workspace = new Workspace(options, requestGroups, domains.get(index));
                 if (job.getKind() == JobKind.AUDIT) {
                     int count = (job.getRunCount() + index) / domains.size();
                     AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
@@ -110,10 +113,13 @@ public final class GuardedWorker implements StrategyWorker {
                         + candidates.getCandidates().size());
         if (job.getKind() == JobKind.GATHER) {
             for (Packer.Pack pack : Packer.packCandidates(workspace, job, candidates.getCandidates())) {
-                answer.addRun(workspace, pack.classIndex, pack.faults)
-                        .setSize(pack.size)
-                        .setPacked(pack.witnessCount > 1
-                                || !workspace.isInScope(pack.faults, workspace.options.maxFaults()));
+                for (int request :
+                        workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
+                    answer.addRun(workspace, request, pack.faults)
+                            .setSize(pack.size)
+                            .setPacked(pack.witnessCount > 1
+                                    || !workspace.isInScope(pack.faults, workspace.options.maxFaults()));
+                }
             }
         }
     }

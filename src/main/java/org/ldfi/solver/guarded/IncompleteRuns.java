@@ -1,20 +1,30 @@
 package org.ldfi.solver.guarded;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.ldfi.lineage.graph.BrokenPromiseException;
+import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.proto.IncompleteRun;
+import org.ldfi.lineage.graph.proto.LostSpans;
 import org.ldfi.model.FaultSet;
 
 /**
  * The runs of one domain that gave incomplete evidence. Each fails its own fault set and teaches nothing, so the
  * hypotheses that it reached stay open.
+ *
+ * <p>Such a run stands for its whole request class only if lineage derives the spans that it lost. Otherwise they may
+ * hold an attribute test that nobody has seen, and the set must run for each distinct request of the class.
  */
 final class IncompleteRuns {
     /** A hypothesis gets this many more witnesses for each one that gave incomplete evidence. */
@@ -25,7 +35,9 @@ final class IncompleteRuns {
     /** A fault set in the campaign's scope, for one class. */
     record Key(int classIndex, IntSet faults) {}
 
-    private final Map<Key, IncompleteRun> runs = new LinkedHashMap<>();
+    private final Map<Key, IncompleteRun> failingRuns = new LinkedHashMap<>();
+    private final Map<Key, BitSet> uncoveredRequests = new HashMap<>();
+    private final Map<Key, Integer> runCounts = new HashMap<>();
     private final Long2IntOpenHashMap failureCounts = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap packLimits = new Long2IntOpenHashMap();
 
@@ -40,7 +52,6 @@ final class IncompleteRuns {
                     && faults.intStream().allMatch(workspace.scenario::isUndecided);
             workspace.scenario.replaceInjected(faults);
             Derivation predicted = workspace.predictRun(classIndex);
-            workspace.scenario.replaceInjected(IntList.of());
             if (predicted.isPass()) {
                 throw new BrokenPromiseException(
                         "a run gave incomplete evidence, although its spans follow rules that were seen to pass");
@@ -51,17 +62,32 @@ final class IncompleteRuns {
                 failureCounts.addTo(hypothesis.key(), isCandidate ? 1 : 0);
             }
             if (isCandidate) {
-                runs.putIfAbsent(new Key(classIndex, new IntOpenHashSet(faults)), run);
+                addCandidateRun(workspace, new Key(classIndex, new IntOpenHashSet(faults)), run);
             }
+            workspace.scenario.replaceInjected(IntList.of());
         }
     }
 
+    /** Returns the sets that fail for a whole class, each with one of its runs. */
     Map<Key, IncompleteRun> getRuns() {
-        return runs;
+        return failingRuns;
     }
 
     boolean contains(int classIndex, IntList faults) {
-        return !runs.isEmpty() && runs.containsKey(new Key(classIndex, new IntOpenHashSet(faults)));
+        return !failingRuns.isEmpty() && failingRuns.containsKey(new Key(classIndex, new IntOpenHashSet(faults)));
+    }
+
+    /** Returns the requests for which to run a set next: its class's first, or twice as many as have run. */
+    IntList listRequestsToRun(Workspace workspace, int classIndex, IntList faults) {
+        Key key = new Key(classIndex, new IntOpenHashSet(faults));
+        BitSet uncovered =
+                (BitSet) uncoveredRequests.getOrDefault(key, new BitSet()).clone();
+        IntList requests = uncovered.isEmpty() ? IntList.of(workspace.getRequestIndex(classIndex)) : new IntArrayList();
+        while (!uncovered.isEmpty() && requests.size() < 2 * runCounts.getOrDefault(key, 1)) {
+            requests.add(uncovered.nextSetBit(0));
+            uncovered.andNot(workspace.requestGroups.expandRequest(uncovered.nextSetBit(0)));
+        }
+        return requests;
     }
 
     /** Returns how many witnesses of a hypothesis may run in one round. */
@@ -72,5 +98,44 @@ final class IncompleteRuns {
     /** Returns how many hypotheses a pack may reach if it reaches this one. */
     int getPackLimit(long hypothesisKey) {
         return packLimits.getOrDefault(hypothesisKey, Integer.MAX_VALUE);
+    }
+
+    private void addCandidateRun(Workspace workspace, Key key, IncompleteRun run) {
+        BitSet uncovered = uncoveredRequests.computeIfAbsent(key, absent ->
+                (BitSet) workspace.domain.classes().get(key.classIndex()).clone());
+        runCounts.merge(key, 1, Integer::sum);
+        Derivation derived = workspace.deriveRun(key.classIndex());
+        if (!derived.undetermined || (run.hasLostSpans() && isDerived(run.getLostSpans(), derived))) {
+            uncovered.clear();
+        } else {
+            uncovered.andNot(workspace.requestGroups.expandRequest(run.getRequestIndex()));
+        }
+        if (uncovered.isEmpty()) {
+            failingRuns.putIfAbsent(key, run);
+        }
+    }
+
+    /** Returns whether the attempts that lost spans are derived, and cannot have been changed by a hypothesis. */
+    private static boolean isDerived(LostSpans lost, Derivation root) {
+        long hypothesisMs = root.listHypotheses().stream()
+                .mapToLong(Derivation.Hypothesis::timeMs)
+                .min()
+                .orElseThrow();
+        Set<String> underived = new HashSet<>(lost.getAttemptsList());
+        removeDerivedAttempts(root, hypothesisMs, underived);
+        return underived.isEmpty();
+    }
+
+    private static void removeDerivedAttempts(Derivation run, long hypothesisMs, Set<String> attempts) {
+        for (Derivation.Step step : run.steps) {
+            long remainingMs = hypothesisMs - step.startMs();
+            if (!(step.child() instanceof Child.Rpc)) {
+                removeDerivedAttempts(step.run(), remainingMs, attempts);
+            } else if (remainingMs > 0
+                    && !step.run().undetermined
+                    && !step.run().hasCounterTestAfter(remainingMs)) {
+                attempts.remove(step.child().spec.name());
+            }
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.ldfi.lineage.graph.BrokenPromiseException;
 import org.ldfi.lineage.graph.FragmentLedger;
 import org.ldfi.lineage.graph.RequestPartition;
+import org.ldfi.lineage.graph.proto.IncompleteRun;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.lineage.graph.proto.Observation;
 import org.ldfi.model.Experiment;
@@ -58,16 +59,19 @@ final class LineageLedger {
      * @throws BrokenPromiseException if the evidence contradicts the protocol or earlier evidence
      */
     boolean addResult(Experiment experiment, Judgement judgement, ByteString observation) {
+        Observation parsed = SolverCodec.parseMessage(Observation.parser(), observation);
         hasUnpublishedResult = true;
         if (judgement.outcome() == Outcome.MISSING_EVIDENCE) {
             hasIncompleteRun = true;
-            unpublished
+            IncompleteRun.Builder run = unpublished
                     .addIncompleteRunsBuilder()
                     .setSeed(experiment.seed())
                     .setRequestIndex(Objects.requireNonNull(requestIndexes.get(experiment.request())))
                     .addAllFaults(experiment.faults().getIds());
+            if (parsed.hasLostSpans()) {
+                run.setLostSpans(parsed.getLostSpans());
+            }
         }
-        Observation parsed = SolverCodec.parseMessage(Observation.parser(), observation);
         if (parsed.getStructured()) {
             addObservation(parsed);
         }

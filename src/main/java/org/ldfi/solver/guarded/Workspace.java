@@ -18,6 +18,7 @@ import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.model.Fault;
+import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.guarded.bounds.BoundEvaluator;
 import org.ldfi.solver.guarded.bounds.TestResult;
@@ -40,11 +41,13 @@ final class Workspace {
     final BoundEvaluator evaluator;
     final IncompleteRuns incompleteRuns;
 
+    final RequestGroups requestGroups;
     private final Deriver deriver;
     private final Deriver predictor;
     private final List<long[]> attributesByClass = new ArrayList<>();
 
-    Workspace(SearchOptions options, Lineage.Domain domain) {
+    Workspace(SearchOptions options, RequestGroups requestGroups, Lineage.Domain domain) {
+        this.requestGroups = requestGroups;
         this.options = options;
         this.domain = domain;
         graph = domain.graph();

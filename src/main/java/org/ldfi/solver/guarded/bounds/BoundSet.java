@@ -10,6 +10,9 @@ import org.ldfi.lineage.graph.Keys;
 /** Builds a set of bounds: it merges those of equal tag and cost, and leaves out those that another one covers. */
 final class BoundSet {
     private static final int LINEAR_SEARCH_LIMIT = 12;
+    /** Several tracked counters multiply the number of event signatures; past this size, new bounds lose their events. */
+    private static final int MAX_EXACT_CHAINS = Integer.getInteger("chains", 200);
+
     private static final long GOAL_KEY = 1L << 40;
 
     private final int budget;
@@ -82,7 +85,7 @@ final class BoundSet {
         }
         candidate.tag = tag;
         candidate.reachesGoal = first.reachesGoal || second.reachesGoal;
-        candidate.events = events;
+        candidate.events = events != null && chainCount > MAX_EXACT_CHAINS ? events.weaken() : events;
         candidate.dropCount = first.dropCount + second.dropCount;
         candidate.assumedCount = first.assumedCount + second.assumedCount;
         candidate.witnessSize = first.witnessSize + second.witnessSize;

@@ -1,6 +1,7 @@
 package org.ldfi.solver.guarded.bounds;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
@@ -73,6 +74,19 @@ final class CounterEvents {
     /** Returns the events of a span that ends at {@code endMs}, whatever its children do. */
     CounterEvents endAt(long endMs) {
         return mapEvents(event -> event.with(event.count(), event.minMs(), event.maxMs(), event.maxMs() - endMs));
+    }
+
+    /** Returns events that cover these and many others: no constraint, and additions that may happen at any time. */
+    @Nullable
+    CounterEvents weaken() {
+        long latestMs = 2 * Derivation.NEVER_MS;
+        CounterEvent[] additions = Arrays.stream(events)
+                .filter(event -> event.type() == CounterEvent.Type.ADDITION)
+                .map(event -> event.with(0, 0, latestMs, latestMs))
+                .distinct()
+                .flatMap(event -> Collections.nCopies(event.counter().getMaxThreshold(), event).stream())
+                .toArray(CounterEvent[]::new);
+        return additions.length == 0 ? null : new CounterEvents(additions);
     }
 
     boolean covers(CounterEvents other) {
