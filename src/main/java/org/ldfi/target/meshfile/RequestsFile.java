@@ -5,16 +5,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.TokenStreamLocation;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Reads sampled requests from JSON Lines. Numbers, booleans and null are strings as written, as in a mesh file. */
+/**
+ * Reads sampled requests from JSON Lines. Each line is read like an item of a mesh file's {@code requests}, so values
+ * are strings as written and need no quotes. Comments start with {@code #} or {@code //}.
+ */
 public final class RequestsFile {
+    private static final Pattern SKIPPED_LINE = Pattern.compile("\\s*+((#|//).*)?", Pattern.DOTALL);
+    /** A comment after the object. It has no brace, so it cannot start inside a value. */
+    private static final Pattern TRAILING_COMMENT = Pattern.compile("(?<=})\\s*+//[^}]*+$");
+
     private RequestsFile() {}
 
     public static List<Request> read(Path file) {
@@ -23,15 +26,16 @@ public final class RequestsFile {
 
     public static List<Request> parse(String text, String sourceName) {
         List<Request> requests = new ArrayList<>();
-        try (JsonParser parser = JsonMapper.shared().createParser(text)) {
-            while (parser.nextToken() != null) {
-                requests.add(readRequest(parser, sourceName));
+        List<String> lines = text.lines().toList();
+        for (int index = 0; index < lines.size(); index++) {
+            if (!SKIPPED_LINE.matcher(lines.get(index)).matches()) {
+                String line = TRAILING_COMMENT.matcher(lines.get(index).strip()).replaceFirst("");
+                if (!line.startsWith("{")) {
+                    throw new InputException(sourceName + ":" + (index + 1)
+                            + ": expected one JSON object on each line, such as {\"device\": \"tv\"}");
+                }
+                requests.add(readRequest(YamlTreeBuilder.parse(line, sourceName, index + 1)));
             }
-        } catch (JacksonException exception) {
-            TokenStreamLocation location = exception.getLocation();
-            String line = location == null ? "" : ":" + location.getLineNr();
-            throw new InputException(
-                    sourceName + line + ": malformed JSON: " + exception.getOriginalMessage(), exception);
         }
         if (requests.isEmpty()) {
             throw new InputException(sourceName + ": the file has no requests; expected one JSON object on each line");
@@ -39,40 +43,18 @@ public final class RequestsFile {
         return List.copyOf(requests);
     }
 
-    /** Reads the {@code requests} list of a mesh file or services file. */
-    public static List<Request> readRequests(YamlNode node) {
-        List<Request> requests = new ArrayList<>();
-        for (YamlNode request : node.asList()) {
-            Map<String, String> attributes = new HashMap<>();
-            request.asMapping()
-                    .forEach((key, entry) -> attributes.put(key, entry.value().asString()));
-            requests.add(new Request(attributes));
-        }
-        if (requests.isEmpty()) {
-            throw node.createError("'requests' is empty; remove the key to run one request with no attributes");
-        }
-        return requests;
-    }
-
-    private static Request readRequest(JsonParser parser, String sourceName) {
-        if (parser.currentToken() != JsonToken.START_OBJECT) {
-            throw createError(
-                    parser, sourceName, "expected one JSON object on each line, such as {\"device\": \"tv\"}");
-        }
+    static Request readRequest(YamlNode node) {
         Map<String, String> attributes = new HashMap<>();
-        for (String key = parser.nextName(); key != null; key = parser.nextName()) {
-            if (!parser.nextToken().isScalarValue()) {
-                throw createError(parser, sourceName, "attribute '" + key + "' must be a string, number or boolean");
+        node.asMapping().forEach((key, entry) -> {
+            String value = entry.value().asString();
+            // YAML reads {device:tv} as one key with no value.
+            if (value.isEmpty() && (key.contains(":") || key.contains("="))) {
+                throw entry.key()
+                        .createError(
+                                "attribute " + YamlNode.quote(key) + " has no value; write KEY: VALUE, with a space");
             }
-            if (attributes.put(key, parser.getString()) != null) {
-                throw createError(parser, sourceName, "duplicate attribute '" + key + "'");
-            }
-        }
+            attributes.put(key, value);
+        });
         return new Request(attributes);
-    }
-
-    private static InputException createError(JsonParser parser, String sourceName, String message) {
-        return new InputException(
-                sourceName + ":" + parser.currentTokenLocation().getLineNr() + ": " + message);
     }
 }

@@ -28,14 +28,21 @@ public final class YamlTreeBuilder {
 
     private final Parser parser;
     private final String sourceName;
+    private final int firstLine;
     private final Map<String, YamlNode> anchors = new HashMap<>();
 
-    private YamlTreeBuilder(Parser parser, String sourceName) {
+    private YamlTreeBuilder(Parser parser, String sourceName, int firstLine) {
+        this.firstLine = firstLine;
         this.parser = parser;
         this.sourceName = sourceName;
     }
 
     public static YamlNode parse(String text, String sourceName) {
+        return parse(text, sourceName, 1);
+    }
+
+    /** Parses a part of a file that starts on line {@code firstLine}. */
+    static YamlNode parse(String text, String sourceName, int firstLine) {
         // With a smaller buffer, the library's reader takes quadratic time on a long scalar or comment.
         LoadSettings settings = LoadSettings.builder()
                 .setCodePointLimit(TextFile.MAX_BYTES)
@@ -43,12 +50,12 @@ public final class YamlTreeBuilder {
                 .build();
         StreamReader reader = new StreamReader(settings, text);
         try {
-            return new YamlTreeBuilder(new ParserImpl(settings, reader), sourceName).readDocument();
+            return new YamlTreeBuilder(new ParserImpl(settings, reader), sourceName, firstLine).readDocument();
         } catch (MarkedYamlEngineException exception) {
-            int line = exception.getProblemMark().map(Mark::getLine).orElse(0) + 1;
+            int line = exception.getProblemMark().map(Mark::getLine).orElse(0) + firstLine;
             String context = exception
                     .getContextMark()
-                    .map(mark -> " (" + exception.getContext() + " on line " + (mark.getLine() + 1) + ")")
+                    .map(mark -> " (" + exception.getContext() + " on line " + (mark.getLine() + firstLine) + ")")
                     .orElse("");
             throw new InputException(
                     sourceName + ":" + line + ": malformed YAML: " + exception.getProblem() + context, exception);
@@ -58,7 +65,7 @@ public final class YamlTreeBuilder {
                             .limit(offset)
                             .filter(character -> character == '\n')
                             .count()
-                    + 1;
+                    + firstLine;
             throw new InputException(
                     "%s:%d: YAML does not allow the character U+%04X; the file must be UTF-8 text"
                             .formatted(sourceName, line, exception.getCodePoint()),
@@ -66,7 +73,7 @@ public final class YamlTreeBuilder {
         } catch (YamlEngineException | IllegalArgumentException exception) {
             // The library throws the latter for an escape that is no code point.
             throw new InputException(
-                    sourceName + ":" + (reader.getLine() + 1) + ": malformed YAML: " + exception.getMessage(),
+                    sourceName + ":" + (reader.getLine() + firstLine) + ": malformed YAML: " + exception.getMessage(),
                     exception);
         }
     }
@@ -91,7 +98,7 @@ public final class YamlTreeBuilder {
 
     private YamlNode readNode(String label, int depth) {
         Event event = parser.next();
-        int line = event.getStartMark().map(Mark::getLine).orElse(0) + 1;
+        int line = event.getStartMark().map(Mark::getLine).orElse(0) + firstLine;
         String text = event instanceof ScalarEvent scalar ? scalar.getValue() : "";
         YamlNode leaf = new YamlNode(sourceName, line, label, text, null, null, 1, 0);
         if (event instanceof AliasEvent alias) {
