@@ -23,7 +23,7 @@ enum Defect {
     WRONG_COMBINATION,
     /** A retried side effect: one dropped response. */
     DOUBLE_CHARGE,
-    /** A retry budget that independent calls share: three faults. */
+    /** A retry budget that independent calls share: three faults, of which one is a crash. */
     SHARED_BUDGET,
     /** A span export with too few attempts: two faults. */
     WEAK_EXPORT;

@@ -43,7 +43,17 @@ public final class RequestsFile {
         return List.copyOf(requests);
     }
 
-    static Request readRequest(YamlNode node) {
+    /** Reads the {@code requests} list of a mesh or services file. */
+    public static List<Request> readRequests(YamlNode node) {
+        List<Request> requests =
+                node.asList().stream().map(RequestsFile::readRequest).toList();
+        if (requests.isEmpty()) {
+            throw node.createError("'requests' is empty; remove the key to run one request with no attributes");
+        }
+        return requests;
+    }
+
+    private static Request readRequest(YamlNode node) {
         Map<String, String> attributes = new HashMap<>();
         node.asMapping().forEach((key, entry) -> {
             String value = entry.value().asString();

@@ -69,24 +69,31 @@ class RealisticMeshGeneratorTest {
                 1, Shape.BALANCED.createOptions(27, 135, 1, RealisticMeshOptions.MAX_DEFECT_COUNT));
         Emulator emulator = new Emulator(mesh);
         for (Defect defect : Defect.values()) {
-            String glob = defect == Defect.WEAK_EXPORT ? "*:export-0@*" : "*/" + defect.getServiceName() + ".get@1*";
-            // A narrow fallback needs a refused connection, and a sticky retry a crashed replica.
-            boolean needsCrash = defect == Defect.NARROW_FALLBACK || defect == Defect.STICKY_RETRY;
-            FaultFilter filter =
-                    new FaultFilter(FaultKind.DEFAULTS, List.of(needsCrash ? "crash:db-*" : glob), List.of());
+            String drops = "drop-*/" + defect.getServiceName() + ".get@1*";
+            List<String> globs = switch (defect) {
+                case NARROW_FALLBACK, STICKY_RETRY -> List.of("crash:db-*");
+                case SHARED_BUDGET -> List.of("crash:db-*", drops);
+                case WEAK_EXPORT -> List.of("*:export-0@*");
+                default -> List.of(drops);
+            };
+            String expectedCause = switch (defect) {
+                case DOUBLE_CHARGE -> Defect.CHARGE_COUNTER;
+                case WEAK_EXPORT -> "export-0";
+                default -> defect.getServiceName();
+            };
+            FaultFilter filter = new FaultFilter(FaultKind.DEFAULTS, globs, List.of());
 
-            List<FaultSet> sets = new ExhaustiveSearch(
-                            () -> emulator, EvidenceChecker::judgeRun, filter, needsCrash ? 2 : 3, 3, 2)
+            List<FaultSet> sets = new ExhaustiveSearch(() -> emulator, EvidenceChecker::judgeRun, filter, 3, 2, 2)
                     .findFailingSets(1, mesh.requests().get(0))
                     .failingSets();
 
             assertThat(sets)
-                    .as(defect.name())
                     .map(set -> MeshRun.runTarget(emulator, mesh.requests().get(0), set)
                             .checked()
                             .judgement()
                             .cause())
-                    .anyMatch(cause -> !needsCrash || cause.service().equals(defect.getServiceName()));
+                    .as(defect.name())
+                    .anyMatch(cause -> List.of(cause.service(), cause.subject()).contains(expectedCause));
         }
     }
 }

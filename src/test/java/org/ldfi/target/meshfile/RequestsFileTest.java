@@ -26,15 +26,31 @@ class RequestsFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             [{"a": "b"}]         | expected one JSON object on each line
-            {"a": {"b": 1}}      | attribute 'a' must be a string, number or boolean
-            {"a": 1, "a": 2}     | duplicate attribute 'a'
-            {"a": tv}            | malformed JSON
-            {"a":                | malformed JSON
+            {"a": {"b": 1}}      | 'a' must be a string
+            {"a": 1, "a": 2}     | duplicate key 'a'
+            {device:tv}          | attribute 'device:tv' has no value
+            {"a": 1} {"a": 2}    | malformed YAML
+            {"a":                | malformed YAML
             """)
     void errorNamesTheLineAndCause(String line, String expectedCause) {
         assertThatThrownBy(() -> RequestsFile.parse("{}\n" + line, "r.jsonl"))
                 .isInstanceOf(InputException.class)
                 .hasMessageStartingWith("r.jsonl:2: " + expectedCause);
+    }
+
+    @Test
+    void commentsAndUnquotedValuesEqualCleanLines() {
+        String text = """
+                # sampled at 03:00
+                  // from the gateway's log
+                {"hdr": no, device: tv} // one "request"
+                {"url":"http:\\/\\/a/{b}//c#d"} # another
+                """;
+
+        assertThat(RequestsFile.parse(text, "r.jsonl"))
+                .containsExactly(
+                        new Request(Map.of("hdr", "no", "device", "tv")),
+                        new Request(Map.of("url", "http://a/{b}//c#d")));
     }
 
     @Test
