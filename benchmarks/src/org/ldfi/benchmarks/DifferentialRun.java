@@ -2,6 +2,7 @@ package org.ldfi.benchmarks;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -19,6 +20,7 @@ import org.ldfi.differential.DifferentialCase;
 import org.ldfi.differential.DifferentialCase.Summary;
 import org.ldfi.differential.Lie;
 import org.ldfi.differential.Opacity;
+import org.ldfi.solver.SearchOptions;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,6 +39,12 @@ public final class DifferentialRun implements Callable<Integer> {
 
     @Option(names = "--opacity", description = "Overrides each case's own: ${COMPLETION-CANDIDATES}.")
     private Opacity opacity;
+
+    @Option(names = "--extended", description = "Adds races and the fault kinds that are not defaults.")
+    private boolean isExtended;
+
+    @Option(names = "--search", description = "Overrides each case's own: ${COMPLETION-CANDIDATES}.")
+    private SearchOptions.Mode mode;
 
     @Option(names = "--lie", description = "Makes the target break a promise: ${COMPLETION-CANDIDATES}.")
     private Lie lie;
@@ -86,8 +94,11 @@ public final class DifferentialRun implements Callable<Integer> {
     }
 
     private Optional<Summary> checkSeed(long seed) throws InterruptedException {
-        DifferentialCase generated = DifferentialCase.generateCase(seed);
-        DifferentialCase differentialCase = opacity == null ? generated : generated.withOpacity(opacity);
+        DifferentialCase generated =
+                isExtended ? DifferentialCase.generateExtendedCase(seed) : DifferentialCase.generateCase(seed);
+        DifferentialCase differentialCase = generated
+                .withOpacity(Objects.requireNonNullElse(opacity, generated.opacity()))
+                .withMode(Objects.requireNonNullElse(mode, generated.options().mode()));
         FutureTask<Summary> task =
                 new FutureTask<>(() -> lie == null ? differentialCase.checkCase() : differentialCase.checkLie(lie));
         Thread thread = new Thread(task, "seed-" + seed);

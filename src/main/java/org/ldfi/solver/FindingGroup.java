@@ -42,7 +42,8 @@ final class FindingGroup {
         if (confirmCount != Integer.MAX_VALUE) {
             // A limited selection holds each fault set once, with its first seed and request.
             Sample lower = samples.floor(sample);
-            if (hasSameFaults(lower, sample) || (samples.size() == confirmCount && samples.last() == lower)) {
+            if (hasSameFaults(lower, sample)
+                    || (samples.size() == confirmCount && samples.last().equals(lower))) {
                 return false;
             }
             Sample higher = samples.higher(sample);

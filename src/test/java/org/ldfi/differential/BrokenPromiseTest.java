@@ -17,12 +17,16 @@ import org.ldfi.solver.SearchOptions;
 
 class BrokenPromiseTest {
     private static final int CASE_COUNT = 40;
+    /** A wrong group matters only in a join with a rule, under faults on two of its branches. */
+    private static final int RARE_LIE_CASE_COUNT = 400;
+
     private static final Mesh EXAMPLE = ExampleFiles.readMesh("example");
 
     @ParameterizedTest
     @EnumSource(Lie.class)
     void noVerdictRestsOnALieThatWasSeen(Lie lie) {
-        List<DifferentialCase.Summary> summaries = LongStream.range(0, CASE_COUNT)
+        List<DifferentialCase.Summary> summaries = LongStream.range(
+                        0, lie == Lie.WRONG_GROUP ? RARE_LIE_CASE_COUNT : CASE_COUNT)
                 .parallel()
                 .mapToObj(seed -> DifferentialCase.generateCase(seed).checkAndDescribe(each -> each.checkLie(lie)))
                 .toList();

@@ -14,6 +14,7 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.Target;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
 import org.ldfi.target.meshfile.MeshFile;
 
 /** One campaign on a hostile mesh. {@code seed} chooses the schedule and the opaque spans. */
@@ -27,6 +28,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
             boolean hasNotice) {}
 
     private static final int MAX_POINTS_FOR_FOUR_FAULTS = 18;
+    private static final int MAX_POINTS_FOR_THREE_EXTENDED_FAULTS = 30;
     private static final List<String> EXCLUDED_GLOBS =
             List.of("*@2", "*@1/*", "crash:*.0", "drop-response:*/*", "*@2/*");
 
@@ -34,11 +36,27 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
     public static DifferentialCase generateCase(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         Mesh mesh = HostileMeshGenerator.generate(seed);
-        int maxFaults = pickMaxFaults(random, mesh);
+        return generateCase(seed, random, mesh, pickMaxFaults(random, mesh), FaultKind.DEFAULTS);
+    }
+
+    /** The same with races in half of the meshes, and with all fault kinds or a random subset of them. */
+    public static DifferentialCase generateExtendedCase(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Mesh mesh = HostileMeshGenerator.generate(seed, random.nextBoolean());
+        List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
+        for (int count = random.nextInt(5); count > 0; count--) {
+            kinds.remove(random.nextInt(kinds.size()));
+        }
+        int maxFaults = countSingleFaultRuns(mesh, kinds) > MAX_POINTS_FOR_THREE_EXTENDED_FAULTS ? 2 : 3;
+        return generateCase(seed, random, mesh, maxFaults, kinds);
+    }
+
+    private static DifferentialCase generateCase(
+            long seed, SplittableRandom random, Mesh mesh, int maxFaults, List<FaultKind> kinds) {
         SearchOptions options = new OptionsBuilder(mesh.requests(), maxFaults)
                 .setMaxCrashes(random.nextInt(8) == 0 ? random.nextInt(maxFaults) : maxFaults)
                 .setSeeds(random.nextInt(8) == 0 ? List.of(1L, (long) random.nextInt(2, 100)) : List.of(1L))
-                .setFilter(random.nextInt(4) == 0 ? generateFilter(random) : FaultFilter.DEFAULT)
+                .setFilter(random.nextInt(4) == 0 ? generateFilter(random, kinds) : createFilter(kinds))
                 .setMode(random.nextInt(8) == 0 ? SearchOptions.Mode.WHOLE_RUN : SearchOptions.Mode.GUARDED)
                 .setPacking(pickValue(random, List.of(SearchOptions.Packing.values())))
                 .setConfirmCount(pickValue(random, List.of(1, 1, 1, 1, 1, 1, 3, Integer.MAX_VALUE)))
@@ -52,6 +70,13 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
 
     public DifferentialCase withOpacity(Opacity newOpacity) {
         return new DifferentialCase(seed, mesh, options, newOpacity);
+    }
+
+    public DifferentialCase withMode(SearchOptions.Mode mode) {
+        SearchOptions newOptions = SolverCodec.decodeOptions(SolverCodec.encodeOptions(options).toBuilder()
+                .setMode(mode.name())
+                .build());
+        return new DifferentialCase(seed, mesh, newOptions, opacity);
     }
 
     /** Runs the search and the oracle, and throws an {@link AssertionError} on any difference. */
@@ -144,16 +169,24 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
     /** Most cases have 3. Only meshes with few attempts have 4, because the oracle's cost grows with their 4th power. */
     private static int pickMaxFaults(SplittableRandom random, Mesh mesh) {
         int maxFaults = pickValue(random, List.of(1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4));
-        return maxFaults == 4 && countSingleFaultRuns(mesh) > MAX_POINTS_FOR_FOUR_FAULTS ? 3 : maxFaults;
+        return maxFaults == 4 && countSingleFaultRuns(mesh, FaultKind.DEFAULTS) > MAX_POINTS_FOR_FOUR_FAULTS
+                ? 3
+                : maxFaults;
     }
 
-    private static long countSingleFaultRuns(Mesh mesh) {
-        SearchOptions options = new OptionsBuilder(mesh.requests().subList(0, 1), 1).build();
+    private static long countSingleFaultRuns(Mesh mesh, List<FaultKind> kinds) {
+        SearchOptions options = new OptionsBuilder(mesh.requests().subList(0, 1), 1)
+                .setFilter(createFilter(kinds))
+                .build();
         return new OracleAnswers(new Emulator(mesh), options).getExperimentCount();
     }
 
-    private static FaultFilter generateFilter(SplittableRandom random) {
-        List<FaultKind> kinds = new ArrayList<>(FaultKind.DEFAULTS);
+    private static FaultFilter createFilter(List<FaultKind> kinds) {
+        return new FaultFilter(kinds, List.of(), List.of());
+    }
+
+    private static FaultFilter generateFilter(SplittableRandom random, List<FaultKind> allowedKinds) {
+        List<FaultKind> kinds = new ArrayList<>(allowedKinds);
         for (int count = random.nextInt(3); count > 0; count--) {
             kinds.remove(random.nextInt(kinds.size()));
         }
