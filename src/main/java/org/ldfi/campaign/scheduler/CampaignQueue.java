@@ -102,6 +102,11 @@ final class CampaignQueue implements TaskListener {
         inheritedEntries.clear();
     }
 
+    /** Returns false once the campaign has ended, even if it has been resumed since. */
+    boolean isCurrent() {
+        return campaign.isRunning() && search.equals(campaign.getSearch());
+    }
+
     boolean hasWork() {
         return (!readyEntries.isEmpty() || !overdueEntries.isEmpty()) && search.getStatus() == Search.Status.RUNNING;
     }

@@ -55,7 +55,7 @@ final class Dispatcher {
     /** Follows the campaigns that the log has started or ended, and returns whether there were any. */
     boolean syncCampaigns() {
         boolean hasChanged = queuesById.values().removeIf(queue -> {
-            boolean hasEnded = !queue.campaign.isRunning() || !queue.search.equals(queue.campaign.getSearch());
+            boolean hasEnded = !queue.isCurrent();
             if (hasEnded) {
                 for (Session session : sessions.getSessions()) {
                     session.releaseLeases(entry -> entry.queue.equals(queue));

@@ -38,6 +38,9 @@ final class Scheduler {
     /** Replies that carry only deltas are limited to about this many for each second, over all workers. */
     private static final int PREFETCH_REPLIES_PER_SECOND = 1_000;
 
+    /** A revocation is repeated at this interval while its job keeps running. */
+    private static final long REVOCATION_INTERVAL_MS = 200;
+
     private static final int STALL_FAILURE_COUNT = 3;
 
     final SessionTable sessions;
@@ -181,6 +184,7 @@ final class Scheduler {
             long waitMs = nowMs - session.lastActivityMs;
             return waitMs >= term.options.heartbeatIntervalMs()
                     || replies.hasCampaignChange(session)
+                    || (waitMs >= REVOCATION_INTERVAL_MS && session.holdsClosedJob())
                     || (waitMs >= prefetchIntervalMs && replies.hasNewDeltas(session));
         });
     }
@@ -229,6 +233,7 @@ final class Scheduler {
             }
         }
         session.live = true;
+        session.abandonedJobs = List.of();
         session.releaseLeases(entry -> !heldIds.getOrDefault(entry.queue.campaign.getId(), LongSet.of())
                 .contains(entry.task.id()));
     }

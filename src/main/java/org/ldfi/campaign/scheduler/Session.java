@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.solver.Task;
 
 /** What the leader knows about one start of one worker: its outstanding poll and its leases. */
 final class Session {
@@ -33,6 +34,8 @@ final class Session {
     long lastActivityMs;
     /** False before the first poll and after a silence; the next poll's leases are then adopted. */
     boolean live;
+    /** The solver jobs that the worker held when it last went silent. */
+    List<TaskEntry> abandonedJobs = List.of();
 
     private final Map<LeaseKey, HeldLease> leases = new LinkedHashMap<>();
     private final Map<CampaignQueue, TargetTrouble> troubles = new HashMap<>();
@@ -81,6 +84,12 @@ final class Session {
 
     boolean holdsLease(TaskEntry entry) {
         return leases.containsKey(toKey(entry));
+    }
+
+    boolean holdsClosedJob() {
+        return slotLeaseCount > 0
+                && leases.values().stream()
+                        .anyMatch(lease -> lease.entry().closed && lease.entry().task instanceof Task.Solve);
     }
 
     void addLease(TaskEntry entry, long nowMs) {

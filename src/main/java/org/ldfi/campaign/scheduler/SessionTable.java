@@ -15,15 +15,20 @@ import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.StopProposal;
+import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.proto.WorkerRecord;
 import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.proto.WorkerStatus;
 import org.ldfi.campaign.state.Membership;
+import org.ldfi.solver.Task;
 
 /** Tracks which workers are live, and keeps the logged membership in step with that. */
 final class SessionTable {
     private static final int MAX_LISTED_WORKER_COUNT = 5;
+    /** High enough that workers which die for other reasons do not reach it. */
+    private static final int MAX_DEATHS_PER_JOB = 10;
 
     private final Term term;
     private final Proposer proposer;
@@ -66,6 +71,12 @@ final class SessionTable {
 
     /** Takes back all the leases of a worker that is silent or gone. */
     void suspendSession(Session session) {
+        if (session.live) {
+            session.abandonedJobs = session.getLeases().stream()
+                    .map(Session.HeldLease::entry)
+                    .filter(entry -> entry.task instanceof Task.Solve)
+                    .toList();
+        }
         session.live = false;
         session.releaseLeases(entry -> true);
         if (session.reply != null) {
@@ -90,6 +101,7 @@ final class SessionTable {
         }
         long evictionTimeoutMs = term.options.evictionTimeoutMs();
         Predicate<Session> isExpired = session -> !session.live && getSilenceMs(session, nowMs) > evictionTimeoutMs;
+        sessions.values().stream().filter(isExpired).forEach(this::recordDeath);
         sessions.values().removeIf(isExpired);
         sessionsById.values().removeIf(isExpired);
         if (nowMs - listeningSinceMs > evictionTimeoutMs) {
@@ -178,6 +190,22 @@ final class SessionTable {
 
     boolean isLiveWorker(WorkerIdentity worker) {
         return isLive(worker.getWorkerId());
+    }
+
+    /** A job that kills its process cannot report a failure, and would otherwise kill every worker in turn. */
+    private void recordDeath(Session session) {
+        for (TaskEntry job : session.abandonedJobs) {
+            job.lostWorkerIds = new HashSet<>(job.lostWorkerIds);
+            job.lostWorkerIds.add(session.getWorkerId());
+            if (job.lostWorkerIds.size() >= MAX_DEATHS_PER_JOB && !job.closed && job.queue.isCurrent()) {
+                StopProposal.Builder stop = StopProposal.newBuilder()
+                        .setCampaignId(job.queue.campaign.getId())
+                        .setReason(StopReason.STOP_REASON_INTERNAL_ERROR)
+                        .setMessage(job.lostWorkerIds.size() + " workers died while running solver job " + job.task.id()
+                                + ", last " + session.getWorkerId() + "; they may need more memory");
+                term.executeAfter(proposer.propose(Command.newBuilder().setStop(stop)), failure -> {});
+            }
+        }
     }
 
     private boolean isLive(String workerId) {

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.scheduler;
 
+import java.util.Set;
 import org.ldfi.solver.Task;
 
 /** The scheduling state of a task that is open, or that was closed while a worker still holds it. */
@@ -13,6 +14,8 @@ final class TaskEntry {
 
     long lastLeaseMs;
     boolean closed;
+    /** The workers that died while they held this solver job. */
+    Set<String> lostWorkerIds = Set.of();
 
     TaskEntry(CampaignQueue queue, Task task) {
         this.queue = queue;

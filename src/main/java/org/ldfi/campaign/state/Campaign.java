@@ -1,8 +1,10 @@
 package org.ldfi.campaign.state;
 
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.proto.AttemptFailure;
@@ -14,6 +16,7 @@ import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.Verdict;
@@ -111,11 +114,20 @@ public final class Campaign {
         if (!SearchViews.SECTIONS.contains(section) || offset < 0) {
             throw new InputException("cannot export section " + section + " from offset " + offset);
         }
-        ExportReply.Builder page = running != null
-                ? SearchViews.readPage(running.search(), record.getProgressList(), section, offset)
-                : data.readPage(section, offset);
-        boolean needsRevision = running == null && !SearchViews.isAppendOnly(section);
-        return page.setRevision(needsRevision ? record.getEndCount() : 0).build();
+        if (SearchViews.isAppendOnly(section)) {
+            return data.readPage(section, offset).build();
+        }
+        if (running == null) {
+            return data.readPage(section, offset)
+                    .setRevision(record.getEndCount())
+                    .build();
+        }
+        // The items may change before the next request, so they all go in one reply.
+        Stream<ByteString> items = SearchViews.streamSection(running.search(), record.getProgressList(), section, 0);
+        return ExportReply.newBuilder()
+                .addAllItems(items.skip(offset).toList())
+                .setLast(true)
+                .build();
     }
 
     Disposition applyResult(TaskResultMessage result, long elapsedUs, Step step) {
@@ -205,11 +217,16 @@ public final class Campaign {
         }
     }
 
-    void applyStop(StopReason reason, Step step) {
-        if (running != null
-                && reason != StopReason.STOP_REASON_NONE
-                && (reason == StopReason.STOP_REASON_CANCELLED || reason == findSpentBudget(step.timeMs()))) {
-            endCampaign(reason, "", step);
+    void applyStop(StopProposal stop, Step step) {
+        boolean isAllowed = running != null
+                && switch (stop.getReason()) {
+                    case STOP_REASON_CANCELLED, STOP_REASON_INTERNAL_ERROR -> true;
+                    case STOP_REASON_MAX_EXPERIMENTS, STOP_REASON_MAX_DURATION ->
+                        stop.getReason() == findSpentBudget(step.timeMs());
+                    default -> false;
+                };
+        if (isAllowed) {
+            endCampaign(stop.getReason(), stop.getMessage(), step);
         }
     }
 
@@ -228,7 +245,7 @@ public final class Campaign {
         }
         if (running == null) {
             running = replayHistory();
-            record.addAllProgress(data.removeSections()).setOriginMs(step.timeMs() - summary.getElapsedMs());
+            record.addAllProgress(data.reopenSections()).setOriginMs(step.timeMs() - summary.getElapsedMs());
             summary.clearVerdict().clearStopReason().clearStopMessage();
         }
         if (definition.getMaxExperiments() != record.getMaxExperiments()) {
@@ -263,7 +280,7 @@ public final class Campaign {
     }
 
     private void countResult(TaskResultMessage result, long elapsedUs, Step step) {
-        data.addResult(result);
+        data.addResult(result, getSearch());
         countedTaskIds.set((int) result.getTaskId());
         failedAttempts.removeTask(result.getTaskId());
         record.setLastResultIndex(step.index());

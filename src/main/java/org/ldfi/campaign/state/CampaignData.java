@@ -14,12 +14,15 @@ import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.proto.TaskResultMessage;
 
-/** The bulk data of one campaign: its definition, the results that rebuild its search, and its final export. */
+/** The bulk data of one campaign: its definition, the results that rebuild its search, and its export. The
+ * append-only export sections grow with each result, so that the end of a large campaign does not stall the log. */
 final class CampaignData {
+    private static final long NO_TASK_ID = -1;
+
     private final BlobPool pool;
     private final ItemList definition;
     private final ItemList history;
-    /** One list for each of {@link SearchViews#SECTIONS}; empty while the campaign runs. */
+    /** One list for each of {@link SearchViews#SECTIONS}. Those that are not append-only are empty until the end. */
     private final List<ItemList> sections;
 
     private CampaignData(BlobPool pool, List<ItemList> lists) {
@@ -30,8 +33,10 @@ final class CampaignData {
     }
 
     static CampaignData create(BlobPool pool, CampaignDefinition definition) {
+        ItemList encodedDefinition = ItemList.of(pool, Stream.of(definition.toByteString()));
+        Stream<ItemList> emptyLists = Stream.generate(() -> new ItemList(pool)).limit(1L + SearchViews.SECTIONS.size());
         return new CampaignData(
-                pool, List.of(ItemList.of(pool, Stream.of(definition.toByteString())), new ItemList(pool)));
+                pool, Stream.concat(Stream.of(encodedDefinition), emptyLists).toList());
     }
 
     static CampaignData readFrom(BlobPool pool, InputStream input, List<Integer> chunkCounts) throws IOException {
@@ -48,8 +53,11 @@ final class CampaignData {
                 definition.streamItems().findFirst().orElseThrow());
     }
 
-    void addResult(TaskResultMessage result) {
+    /** Records a result that {@code search} has just applied. */
+    void addResult(TaskResultMessage result, Search search) {
         history.addItem(HistoryItem.newBuilder().setResult(result).build().toByteString(), result.getTaskId());
+        extendSection(ExportSection.EXPORT_SECTION_EXPERIMENTS, search, List.of());
+        extendSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS, search, List.of());
     }
 
     void addBudgetChange(long maxExperiments) {
@@ -58,16 +66,12 @@ final class CampaignData {
                         .setMaxExperiments(maxExperiments)
                         .build()
                         .toByteString(),
-                0);
+                NO_TASK_ID);
     }
 
     /** Returns the first result of a task that has one. */
     TaskResultMessage findResult(long taskId) {
-        return history.streamItemsNear(taskId)
-                .map(item -> SolverCodec.parseMessage(HistoryItem.parser(), item))
-                .filter(item -> item.hasResult() && item.getResult().getTaskId() == taskId)
-                .findFirst()
-                .orElseThrow()
+        return SolverCodec.parseMessage(HistoryItem.parser(), history.findItem(taskId))
                 .getResult();
     }
 
@@ -93,31 +97,44 @@ final class CampaignData {
         return budget == 0 ? Long.MAX_VALUE : budget;
     }
 
+    /** Completes the export sections, and moves everything off the heap. */
     void archiveSections(Search search, List<ProgressSample> progress) {
-        history.flushTail();
-        for (ExportSection section : SearchViews.SECTIONS) {
-            sections.add(ItemList.of(pool, SearchViews.streamSection(search, progress, section, 0)));
-        }
+        SearchViews.SECTIONS.forEach(section -> extendSection(section, search, progress));
+        getLists().forEach(ItemList::flushTail);
     }
 
+    /** Returns a page of an ended campaign's section, or of an append-only section at any time. */
     ExportReply.Builder readPage(ExportSection section, long offset) {
-        return sections.get(SearchViews.SECTIONS.indexOf(section)).readPage(offset);
+        return getSection(section).readPage(offset);
     }
 
-    /** Deletes the export sections, and returns the progress history that they held. */
-    List<ProgressSample> removeSections() {
-        List<ProgressSample> progress = sections.get(
-                        SearchViews.SECTIONS.indexOf(ExportSection.EXPORT_SECTION_PROGRESS))
+    /** Empties the sections that only an ended campaign has, and returns the progress history that they held. */
+    List<ProgressSample> reopenSections() {
+        List<ProgressSample> progress = getSection(ExportSection.EXPORT_SECTION_PROGRESS)
                 .streamItems()
                 .map(item -> SolverCodec.parseMessage(ProgressSample.parser(), item))
                 .toList();
-        sections.forEach(ItemList::deleteChunks);
-        sections.clear();
+        for (ExportSection section : SearchViews.SECTIONS) {
+            if (!SearchViews.isAppendOnly(section)) {
+                sections.set(SearchViews.SECTIONS.indexOf(section), new ItemList(pool))
+                        .deleteChunks();
+            }
+        }
         return progress;
     }
 
     /** Returns every list, in the order that {@link #readFrom} expects. */
     List<ItemList> getLists() {
         return Stream.concat(Stream.of(definition, history), sections.stream()).toList();
+    }
+
+    private ItemList getSection(ExportSection section) {
+        return sections.get(SearchViews.SECTIONS.indexOf(section));
+    }
+
+    private void extendSection(ExportSection section, Search search, List<ProgressSample> progress) {
+        ItemList list = getSection(section);
+        SearchViews.streamSection(search, progress, section, list.getItemCount())
+                .forEachOrdered(item -> list.addItem(item, 0));
     }
 }

@@ -180,9 +180,7 @@ public final class CampaignStateMachine {
             }
             case LEADER_START -> applyLeaderStart(command.getLeaderStart(), leaderNonce);
             case VERDICT -> applyVerdict(command.getVerdict(), step);
-            case STOP ->
-                getCampaign(command.getStop().getCampaignId())
-                        .applyStop(command.getStop().getReason(), step);
+            case STOP -> getCampaign(command.getStop().getCampaignId()).applyStop(command.getStop(), step);
             case WORKER_CHANGE -> membership.applyWorkerChange(command.getWorkerChange());
             case MEMBERSHIP_CHANGE -> membership.applyRequest(command.getMembershipChange());
             case KIND_NOT_SET -> {}

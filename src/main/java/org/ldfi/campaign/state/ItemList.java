@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -11,17 +12,17 @@ import java.util.stream.Stream;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ItemChunk;
-import org.ldfi.solver.SolverCodec;
 
 /** An append-only list of encoded items, of which only the last, incomplete chunk is on the heap. */
 final class ItemList {
-    static final int CHUNK_BYTES = 1 << 20;
+    private static final int CHUNK_BYTES = 1 << 20;
 
     private final BlobPool pool;
     private final List<Chunk> chunks = new ArrayList<>();
     private final ItemChunk.Builder tail = ItemChunk.newBuilder();
     private int tailBytes;
     private long byteCount;
+    private int itemCount;
 
     private record Chunk(ArchiveStore.Blob blob, int itemCount, long minKey, long maxKey) {}
 
@@ -42,17 +43,16 @@ final class ItemList {
         for (int index = 0; index < chunkCount; index++) {
             ItemChunk chunk = StateSnapshot.readMessage(ItemChunk.parser(), input);
             chunk.getItemsList().forEach(item -> list.byteCount += item.size());
+            list.itemCount += chunk.getItemsCount();
             list.storeChunk(chunk);
         }
         return list;
     }
 
-    /** Appends {@code item}. Items with similar keys should be adjacent, for {@link #streamItemsNear}. */
+    /** Appends {@code item}. Items with similar keys should be adjacent, for {@link #findItem}. */
     void addItem(ByteString item, long key) {
-        boolean isFirst = tail.getItemsCount() == 0;
-        tail.setMinKey(isFirst ? key : Math.min(key, tail.getMinKey()))
-                .setMaxKey(isFirst ? key : Math.max(key, tail.getMaxKey()))
-                .addItems(item);
+        tail.addItems(item).addKeys(key);
+        itemCount++;
         byteCount += item.size();
         tailBytes += item.size();
         if (tailBytes >= CHUNK_BYTES) {
@@ -72,28 +72,39 @@ final class ItemList {
         return byteCount;
     }
 
+    int getItemCount() {
+        return itemCount;
+    }
+
     Stream<ByteString> streamItems() {
-        return streamChunks(chunk -> true);
+        return streamChunks(chunk -> true).flatMap(chunk -> chunk.getItemsList().stream());
     }
 
-    /** Streams at least the items that were added with {@code key}. */
-    Stream<ByteString> streamItemsNear(long key) {
-        return streamChunks(chunk -> chunk.minKey() <= key && key <= chunk.maxKey());
+    /** Returns the first item that was added with {@code key}, which must exist. */
+    ByteString findItem(long key) {
+        return streamChunks(chunk -> chunk.minKey() <= key && key <= chunk.maxKey())
+                .flatMap(chunk -> {
+                    int index = chunk.getKeysList().indexOf(key);
+                    return index < 0 ? Stream.empty() : Stream.of(chunk.getItems(index));
+                })
+                .findFirst()
+                .orElseThrow();
     }
 
-    /** Returns the items from {@code offset} to the end of their chunk. The list must have been flushed. */
+    /** Returns the items from {@code offset} to the end of their chunk. */
     ExportReply.Builder readPage(long offset) {
-        long remainingOffset = offset;
-        for (int index = 0; index < chunks.size(); index++) {
-            Chunk chunk = chunks.get(index);
-            if (remainingOffset < chunk.itemCount()) {
-                return ExportReply.newBuilder()
-                        .addAllItems(readItems(chunk).subList((int) remainingOffset, chunk.itemCount()))
-                        .setLast(index == chunks.size() - 1);
+        long startIndex = 0;
+        List<ByteString> items = tail.getItemsList();
+        for (Chunk chunk : chunks) {
+            if (offset < startIndex + chunk.itemCount()) {
+                items = pool.readChunk(chunk.blob()).getItemsList();
+                break;
             }
-            remainingOffset -= chunk.itemCount();
+            startIndex += chunk.itemCount();
         }
-        return ExportReply.newBuilder().setLast(true);
+        return ExportReply.newBuilder()
+                .addAllItems(items.subList((int) Math.min(offset - startIndex, items.size()), items.size()))
+                .setLast(startIndex + items.size() == itemCount);
     }
 
     /** Returns the encoded chunks, which later changes to this list do not affect. */
@@ -114,16 +125,12 @@ final class ItemList {
 
     private void storeChunk(ItemChunk chunk) {
         ArchiveStore.Blob blob = pool.storeBlob(chunk.toByteString());
-        chunks.add(new Chunk(blob, chunk.getItemsCount(), chunk.getMinKey(), chunk.getMaxKey()));
+        List<Long> keys = chunk.getKeysList();
+        chunks.add(new Chunk(blob, keys.size(), Collections.min(keys), Collections.max(keys)));
     }
 
-    private Stream<ByteString> streamChunks(Predicate<Chunk> isIncluded) {
+    private Stream<ItemChunk> streamChunks(Predicate<Chunk> isIncluded) {
         return Stream.concat(
-                chunks.stream().filter(isIncluded).flatMap(chunk -> readItems(chunk).stream()),
-                tail.getItemsList().stream());
-    }
-
-    private static List<ByteString> readItems(Chunk chunk) {
-        return SolverCodec.parseMessage(ItemChunk.parser(), chunk.blob().read()).getItemsList();
+                chunks.stream().filter(isIncluded).map(chunk -> pool.readChunk(chunk.blob())), Stream.of(tail.build()));
     }
 }

@@ -1,11 +1,9 @@
 package org.ldfi.campaign.state;
 
 import com.google.protobuf.ByteString;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.ldfi.campaign.proto.CampaignStatus;
-import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.solver.Search;
@@ -57,15 +55,14 @@ final class SearchViews {
 
     /** Streams the items of {@code section} from {@code offset} on. */
     static Stream<ByteString> streamSection(
-            Search search, List<ProgressSample> progress, ExportSection section, long offset) {
-        int lineageVersion = search.getLineageVersion();
+            Search search, List<ProgressSample> progress, ExportSection section, int offset) {
+
         return switch (section) {
             case EXPORT_SECTION_EXPERIMENTS ->
-                search.streamExperiments((int) Math.min(offset, Integer.MAX_VALUE))
+                search.streamExperiments(offset)
                         .map(experiment ->
                                 SolverCodec.encodeCountedExperiment(experiment).toByteString());
-            case EXPORT_SECTION_LINEAGE_DELTAS ->
-                search.getDeltas((int) Math.min(offset, lineageVersion), lineageVersion).stream();
+            case EXPORT_SECTION_LINEAGE_DELTAS -> search.getDeltas(offset, search.getLineageVersion()).stream();
             case EXPORT_SECTION_FAILING_SETS ->
                 search.streamFailingSets()
                         .skip(offset)
@@ -76,21 +73,6 @@ final class SearchViews {
                 search.getRequestClasses().stream().skip(offset).map(SolverCodec::encodeBitSet);
             default -> throw new IllegalArgumentException("unknown export section " + section);
         };
-    }
-
-    /** Returns one page of an append-only section, or all of another, whose items may change between requests. */
-    static ExportReply.Builder readPage(
-            Search search, List<ProgressSample> progress, ExportSection section, long offset) {
-        Iterator<ByteString> items =
-                streamSection(search, progress, section, offset).iterator();
-        ExportReply.Builder reply = ExportReply.newBuilder();
-        long byteCount = 0;
-        while (items.hasNext() && (byteCount < ItemList.CHUNK_BYTES || !isAppendOnly(section))) {
-            ByteString item = items.next();
-            reply.addItems(item);
-            byteCount += item.size();
-        }
-        return reply.setLast(!items.hasNext());
     }
 
     private static Stream<ByteString> streamFindings(Search search) {

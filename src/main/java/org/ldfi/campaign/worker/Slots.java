@@ -3,15 +3,16 @@ package org.ldfi.campaign.worker;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.proto.Lease;
 import org.ldfi.campaign.proto.TaskReport;
-import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
 
 /** Runs queued tasks on the executor, a fixed number at a time. Only the event loop calls it. */
@@ -22,12 +23,9 @@ final class Slots {
     private final BooleanSupplier mayStartTask;
     private final BiConsumer<LoadedCampaign, TaskReport.Builder> onTaskFinished;
     private final Queue<Attempt> queue = new ArrayDeque<>();
+    private final Set<Attempt> startedAttempts = new LinkedHashSet<>();
     /** The experiments that have run, and occupy their slot for the rest of the experiment delay. */
     private final Map<Attempt, EventLoop.Timer> delayedAttempts = new LinkedHashMap<>();
-
-    private int busyCount;
-
-    private record Attempt(LoadedCampaign campaign, TaskRunner runner, Task task, boolean needsFreshTarget) {}
 
     Slots(
             int slotCount,
@@ -43,7 +41,7 @@ final class Slots {
     }
 
     void enqueueLease(LoadedCampaign campaign, TaskRunner runner, Lease lease) {
-        queue.add(new Attempt(campaign, runner, SolverCodec.decodeTask(lease.getTask()), lease.getFreshTarget()));
+        queue.add(new Attempt(campaign, runner, lease));
     }
 
     /** Returns whether a slot will soon be idle unless the leader sends more tasks. */
@@ -51,34 +49,42 @@ final class Slots {
         return queue.isEmpty();
     }
 
-    /** Drops the tasks among {@code taskIds} that have not started. */
+    /** Drops the tasks among {@code taskIds} that have not started, and interrupts the solver jobs that have. */
     void revokeTasks(LoadedCampaign campaign, LongSet taskIds) {
-        queue.removeIf(attempt -> attempt.campaign().equals(campaign)
-                && taskIds.contains(attempt.task().id())
-                && campaign.taskIds.remove(attempt.task().id()));
+        queue.removeIf(attempt -> attempt.campaign.equals(campaign)
+                && taskIds.contains(attempt.task.id())
+                && campaign.taskIds.remove(attempt.task.id()));
+        startedAttempts.stream()
+                .filter(attempt -> attempt.campaign.equals(campaign)
+                        && attempt.task instanceof Task.Solve
+                        && taskIds.contains(attempt.task.id()))
+                .forEach(Attempt::interrupt);
     }
 
-    /** Drops all the campaign's tasks, except those that are on a thread. */
+    /** Drops all the campaign's tasks, and interrupts those that are on a thread. */
     void dropCampaign(LoadedCampaign campaign) {
-        queue.removeIf(attempt -> attempt.campaign().equals(campaign));
+        queue.removeIf(attempt -> attempt.campaign.equals(campaign));
         delayedAttempts.entrySet().removeIf(entry -> {
-            boolean matches = entry.getKey().campaign().equals(campaign);
+            boolean matches = entry.getKey().campaign.equals(campaign);
             if (matches) {
                 entry.getValue().cancel();
-                busyCount--;
+                startedAttempts.remove(entry.getKey());
             }
             return matches;
         });
+        startedAttempts.stream()
+                .filter(attempt -> attempt.campaign.equals(campaign))
+                .forEach(Attempt::interrupt);
     }
 
     void startTasks() {
-        while (busyCount < slotCount && !queue.isEmpty() && mayStartTask.getAsBoolean()) {
+        while (startedAttempts.size() < slotCount && !queue.isEmpty() && mayStartTask.getAsBoolean()) {
             Attempt attempt = queue.remove();
-            busyCount++;
-            attempt.campaign().runningJobCount += attempt.task() instanceof Task.Solve ? 1 : 0;
+            startedAttempts.add(attempt);
+            attempt.campaign.runningJobCount += attempt.task instanceof Task.Solve ? 1 : 0;
             long startNanos = loop.getTimeNanos();
             executor.execute(() -> {
-                TaskReport.Builder report = attempt.runner().runTask(attempt.task(), attempt.needsFreshTarget());
+                TaskReport.Builder report = attempt.run();
                 long endNanos = loop.getTimeNanos();
                 loop.execute(() -> applyDelay(attempt, report, (endNanos - startNanos) / 1000));
             });
@@ -86,8 +92,8 @@ final class Slots {
     }
 
     private void applyDelay(Attempt attempt, TaskReport.Builder report, long elapsedUs) {
-        boolean hasDelay = report.getResult().hasRan() && !attempt.campaign().unloaded;
-        long delayUs = hasDelay ? attempt.runner().getExperimentDelayMs() * 1000 : 0;
+        boolean hasDelay = report.getResult().hasRan() && !attempt.campaign.unloaded;
+        long delayUs = hasDelay ? attempt.runner.getExperimentDelayMs() * 1000 : 0;
         report.setElapsedUs(Math.max(elapsedUs, delayUs));
         if (elapsedUs >= delayUs) {
             finishAttempt(attempt, report);
@@ -100,13 +106,11 @@ final class Slots {
     }
 
     private void finishAttempt(Attempt attempt, TaskReport.Builder report) {
-        LoadedCampaign campaign = attempt.campaign();
-        busyCount--;
-        campaign.runningJobCount -= attempt.task() instanceof Task.Solve ? 1 : 0;
-        campaign.taskIds.remove(attempt.task().id());
+        LoadedCampaign campaign = attempt.campaign;
+        startedAttempts.remove(attempt);
+        campaign.runningJobCount -= attempt.task instanceof Task.Solve ? 1 : 0;
+        campaign.taskIds.remove(attempt.task.id());
         startTasks();
-        onTaskFinished.accept(
-                campaign,
-                report.setCampaignId(campaign.id).setTaskId(attempt.task().id()));
+        onTaskFinished.accept(campaign, report.setCampaignId(campaign.id).setTaskId(attempt.task.id()));
     }
 }

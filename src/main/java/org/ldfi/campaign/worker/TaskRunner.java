@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.Futures;
@@ -73,7 +74,7 @@ final class TaskRunner {
     }
 
     /** Returns a report with a result or a failure. The caller adds the identities and the elapsed time. */
-    TaskReport.Builder runTask(Task task, boolean needsFreshTarget) {
+    TaskReport.Builder runTask(Task task, boolean needsFreshTarget, BooleanSupplier isCancelled) {
         try {
             SearchWorker search = searchWorker;
             if (search == null || search.getLineageVersion() < task.lineageVersion() || isBroken()) {
@@ -86,7 +87,9 @@ final class TaskRunner {
             checkMerges();
             return report;
         } catch (RuntimeException | Error exception) {
-            LOGGER.warn("task {} failed", task.id(), exception);
+            if (!isCancelled.getAsBoolean()) {
+                LOGGER.warn("task {} failed", task.id(), exception);
+            }
             return toFailure(FailureKind.FAILURE_KIND_INTERNAL, Futures.describeFailure(exception), false);
         }
     }

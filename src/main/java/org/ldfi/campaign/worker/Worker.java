@@ -35,6 +35,7 @@ public final class Worker {
     private static final long DEFINITION_TIMEOUT_MS = 10_000;
     private static final long SHUTDOWN_TIMEOUT_MS = 3_000;
     private static final long MAX_RETRY_DELAY_MS = 200;
+    private static final int WARNING_FAILURE_COUNT = 20;
 
     private final WorkerOptions options;
     private final WorkerIdentity identity;
@@ -132,7 +133,12 @@ public final class Worker {
         CompletableFuture<PollReply> call = service.poll(buildPoll());
         Calls.awaitReply(
                 loop, call, Calls.scaleTimeout(POLL_TIMEOUT_MS, pollTimeoutCount), this::onPollReply, failure -> {
-                    LOGGER.debug("poll {} failed: {}", pollSequence, failure.toString());
+                    if (pollFailureCount == WARNING_FAILURE_COUNT) {
+                        LOGGER.warn(
+                                "no leader has answered the last {} polls; retrying: {}",
+                                WARNING_FAILURE_COUNT,
+                                failure.toString());
+                    }
                     pollTimeoutCount += call.isCancelled() ? 1 : 0;
                     // The first retries are quick, because each may only try the next coordinator.
                     loop.schedule(Math.min(MAX_RETRY_DELAY_MS, 10L * pollFailureCount++), this::sendPoll);

@@ -3,11 +3,14 @@ package org.ldfi.campaign.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.Lease;
 import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.solver.SearchOptions;
 
@@ -97,6 +100,26 @@ class SchedulingTest {
 
         assertThat(summary.getExperimentCount()).isGreaterThan(4_000);
         assertThat(cluster.consensus.committed.size()).isLessThan((int) summary.getExperimentCount() / 20);
+    }
+
+    @Test
+    void aSolverJobThatKillsItsWorkersEndsTheCampaignBeforeItHasKilledAll() {
+        AtomicLong fatalJobId = new AtomicLong(-1);
+        for (SimulatedWorker worker : cluster.workers) {
+            worker.pollListener = reply -> reply.getCampaignsList().stream()
+                    .flatMap(update -> update.getLeasesList().stream())
+                    .map(Lease::getTask)
+                    .filter(task -> task.hasJob()
+                            && (fatalJobId.compareAndSet(-1, task.getId()) || fatalJobId.get() == task.getId()))
+                    .forEach(task -> worker.getProcess().kill());
+        }
+
+        CampaignSummary summary = cluster.awaitEnd(
+                cluster.submit(cluster.defineCampaign("fatal", Meshes.EXAMPLE, 2, SearchOptions.Mode.GUARDED)), 60_000);
+
+        assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        assertThat(summary.getStopMessage()).contains("10 workers died while running solver job");
+        assertThat(cluster.workers).anyMatch(worker -> worker.getProcess().isAlive());
     }
 
     private long submitFanOut(String name, int callCount) {

@@ -2,6 +2,7 @@ package org.ldfi.campaign.simulation;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.WorkerService;
@@ -21,6 +22,9 @@ final class SimulatedWorker {
     final String host;
     /** How long each task or merge takes. */
     LongSupplier taskTimeMs = () -> 1;
+
+    /** Sees each poll reply as the leader sends it. */
+    Consumer<PollReply> pollListener = reply -> {};
 
     private final SimulatedCluster cluster;
     private final int slotCount;
@@ -75,6 +79,7 @@ final class SimulatedWorker {
         public CompletableFuture<PollReply> poll(PollRequest request) {
             return connection.call(coordinator -> coordinator.poll(request).thenApply(reply -> {
                 cluster.checker.onPollReply(reply);
+                pollListener.accept(reply);
                 return reply;
             }));
         }
