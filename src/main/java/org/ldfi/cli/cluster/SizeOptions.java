@@ -59,7 +59,7 @@ final class SizeOptions {
                 hosts == null ? Addresses.chooseLocal(count) : Addresses.parseAll(hosts),
                 workers,
                 1,
-                workers,
+                Math.max(1, workers),
                 ClusterConfig.DEFAULT_SNAPSHOT_THRESHOLD_BYTES));
     }
 
@@ -80,7 +80,8 @@ final class SizeOptions {
                 coordinators,
                 workers,
                 Objects.requireNonNullElse(slotCount, config.workerSlots()),
-                Objects.requireNonNullElse(minWorkers, workers == config.workerCount() ? config.minWorkers() : workers),
+                Objects.requireNonNullElse(
+                        minWorkers, workers == config.workerCount() ? config.minWorkers() : Math.max(1, workers)),
                 Objects.requireNonNullElse(snapshotThresholdBytes, config.snapshotThresholdBytes()));
     }
 }

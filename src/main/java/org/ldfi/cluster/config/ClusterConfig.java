@@ -39,8 +39,8 @@ public record ClusterConfig(
             throw new InputException("%d worker processes with %d slots each; expected 0 to %d workers in all"
                     .formatted(workerCount, workerSlots, MAX_WORKER_COUNT));
         }
-        if (minWorkers < 0) {
-            throw new InputException("min_workers is " + minWorkers + ", expected at least 0");
+        if (minWorkers < 1) {
+            throw new InputException("min_workers is " + minWorkers + ", expected at least 1");
         }
         if (snapshotThresholdBytes < MIN_SNAPSHOT_THRESHOLD_BYTES) {
             throw new InputException("snapshot_threshold_bytes is " + snapshotThresholdBytes + ", expected at least "

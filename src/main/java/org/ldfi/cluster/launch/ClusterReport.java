@@ -26,6 +26,14 @@ public record ClusterReport(
         return blockers.isEmpty();
     }
 
+    /** Returns whether there is a leader and every coordinator has rejoined. */
+    public boolean areCoordinatorsActive() {
+        return term != null
+                && nodes.stream()
+                        .allMatch(node -> !node.role().equals("coordinator")
+                                || node.state().equals("active"));
+    }
+
     boolean isRetired(String workerName) {
         return nodes.stream()
                 .anyMatch(node -> node.name().equals(workerName) && node.state().equals("retired"));

@@ -113,9 +113,10 @@ public final class Launcher {
         }
     }
 
+    /** A cluster that needs workers from elsewhere is ready without them, although it is degraded. */
     public boolean isReady(ClusterReport report) {
         List<String> workerNames = config.listWorkerNames();
-        return report.isHealthy()
+        return (config.minWorkers() <= config.workerCount() ? report.isHealthy() : report.areCoordinatorsActive())
                 && report.nodes().stream()
                         .filter(node -> workerNames.contains(node.name()))
                         .allMatch(node ->

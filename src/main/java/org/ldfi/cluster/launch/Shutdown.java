@@ -1,6 +1,9 @@
 package org.ldfi.cluster.launch;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +53,18 @@ public final class Shutdown {
         return node.findPid().stream()
                 .boxed()
                 .flatMap(pid -> ProcessHandle.of(pid).stream())
-                .filter(process -> process.info().commandLine().orElse("").contains(node.nodeName()))
+                .filter(process -> listArguments(process).stream().anyMatch(word -> word.endsWith(node.nodeName())))
                 .findFirst();
+    }
+
+    /** {@link ProcessHandle.Info} has only the first 4,096 bytes, which a long class path fills. */
+    private static List<String> listArguments(ProcessHandle process) {
+        try {
+            Path file = Path.of("/proc", Long.toString(process.pid()), "cmdline");
+            return List.of(Files.readString(file, StandardCharsets.ISO_8859_1).split("\0"));
+        } catch (IOException e) {
+            // The process has ended.
+            return List.of();
+        }
     }
 }

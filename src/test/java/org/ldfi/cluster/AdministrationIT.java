@@ -1,0 +1,102 @@
+package org.ldfi.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.ldfi.cluster.TestCluster.TIMEOUT;
+import static org.ldfi.cluster.TestCluster.execute;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.cluster.config.PidFile;
+import org.ldfi.cluster.launch.Addresses;
+import org.ldfi.cluster.launch.ClusterReport;
+
+class AdministrationIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aBackupIsRestoredIntoAClusterOfAnotherSizeAndADamagedOneIsRefused() throws IOException {
+        Path backup = directory.resolve("backup");
+        List<String> keys;
+        try (TestCluster source = new TestCluster(directory.resolve("source"))) {
+            source.startAll("--coordinators", 1, "--workers", 0);
+            keys = Submissions.submitAll(source, "before", 5);
+            source.administer("backup", backup).assertExitCode(0);
+            Submissions.submitAll(source, "after", 1);
+            assertThat(source.administer("backup", backup).assertExitCode(2).err())
+                    .contains("exists");
+            assertThat(source.administer("restore", backup).assertExitCode(2).err())
+                    .contains("is running");
+        }
+        try (TestCluster restored = new TestCluster(directory.resolve("restored"))) {
+            restored.administer("init", "--workers", 0).assertExitCode(0);
+            byte[] content = Files.readAllBytes(backup);
+            Path truncated = Files.write(directory.resolve("truncated"), Arrays.copyOf(content, content.length - 1));
+            content[content.length / 2] ^= 1;
+            Path flipped = Files.write(directory.resolve("flipped"), content);
+            for (Path damaged : List.of(truncated, flipped)) {
+                assertThat(restored.administer("restore", damaged)
+                                .assertExitCode(2)
+                                .err())
+                        .contains("damaged");
+            }
+
+            restored.administer("restore", backup, "--name", "coordinator-1").assertExitCode(0);
+            restored.startAll();
+            assertThat(Submissions.listKeys(restored)).isEqualTo(keys);
+        }
+    }
+
+    @Test
+    void aCoordinatorMovesToAnotherAddressAndWorkersAreRetired() {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.startAll("--workers", 2);
+            List<String> keys = Submissions.submitAll(cluster, "key", 3);
+            cluster.kill("coordinator-2");
+            String address = "127.0.0.1:" + Addresses.chooseLocal(1).get(0).port();
+
+            assertThat(cluster.administer("replace", "coordinator-2", "--host", address)
+                            .assertExitCode(0)
+                            .out())
+                    .contains("healthy", address);
+            assertThat(Submissions.listKeys(cluster)).isEqualTo(keys);
+
+            cluster.administer("retire", "worker-1").assertExitCode(0);
+            await().atMost(TIMEOUT)
+                    .until(() -> new PidFile(cluster.getDirectory(), "worker-1")
+                            .findPid()
+                            .isEmpty());
+            cluster.startAll();
+            ClusterReport report = cluster.getReport();
+            assertThat(report.minWorkers()).isEqualTo(1);
+            assertThat(report.nodes())
+                    .extracting(ClusterReport.Node::state)
+                    .containsExactly("active", "active", "active", "live", "retired");
+            execute(
+                            "run",
+                            "examples/example.yaml",
+                            "--cluster",
+                            cluster.getRoot(),
+                            "--output",
+                            directory.resolve("output"))
+                    .assertExitCode(1);
+        }
+    }
+
+    @Test
+    void aClusterThatDoesNotFitTheMachineIsRefusedBeforeAnythingIsCreated() {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            assertThat(cluster.administer("up", "--workers", 10_000)
+                            .assertExitCode(2)
+                            .err())
+                    .contains("need at least");
+            assertThat(cluster.getRoot()).doesNotExist();
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package org.ldfi.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.ldfi.cli.Main;
+import org.ldfi.cluster.client.CoordinatorChannels;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.PidFile;
+import org.ldfi.cluster.config.SyncedFiles;
+import org.ldfi.cluster.launch.ClusterInspector;
+import org.ldfi.cluster.launch.ClusterReport;
+import org.ldfi.cluster.tls.Role;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A cluster of real processes, driven through the command line. */
+public final class TestCluster implements AutoCloseable {
+    public static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    private final ClusterDirectory directory;
+
+    /** The outcome of one command. */
+    public record Execution(int exitCode, String out, String err) {
+        public Execution assertExitCode(int expected) {
+            assertThat(exitCode).as("exit code; output:%n%s%n%s", out, err).isEqualTo(expected);
+            return this;
+        }
+    }
+
+    public TestCluster(Path root) {
+        directory = new ClusterDirectory(root);
+    }
+
+    public static Execution execute(Object... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        String[] words = Stream.of(arguments).map(String::valueOf).toArray(String[]::new);
+        int exitCode = Main.execute(new PrintWriter(out), new PrintWriter(err), words);
+        return new Execution(exitCode, out.toString(), err.toString());
+    }
+
+    /** Runs {@code ldfi cluster SUBCOMMAND --dir DIR OPTIONS}. */
+    public Execution administer(String subcommand, Object... options) {
+        return execute(Stream.concat(Stream.of("cluster", subcommand, "--dir", getRoot()), Stream.of(options))
+                .toArray());
+    }
+
+    public void startAll(Object... options) {
+        administer(
+                        "up",
+                        Stream.concat(Stream.of("--timeout", TIMEOUT.toSeconds() + "s"), Stream.of(options))
+                                .toArray())
+                .assertExitCode(0);
+    }
+
+    /** Starts one node, as on a machine of its own. */
+    public void startNode(String role, String name, String... options) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx512m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(role, "--dir", getRoot().toString(), "--name", name));
+        command.addAll(List.of(options));
+        Files.createDirectories(directory.getLogDirectory());
+        new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.getLogFile(name).toFile()))
+                .start();
+        await().atMost(TIMEOUT)
+                .until(() -> new PidFile(directory, name).findPid().isPresent());
+    }
+
+    public ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    public Path getRoot() {
+        return directory.root();
+    }
+
+    public ClusterReport getReport() {
+        try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.CLIENT)) {
+            return ClusterInspector.inspect(directory, channels);
+        }
+    }
+
+    public ClusterReport awaitReport(Predicate<ClusterReport> condition) {
+        return await().atMost(TIMEOUT).until(this::getReport, condition);
+    }
+
+    public String awaitLeader() {
+        return awaitReport(report -> report.term() != null).nodes().stream()
+                .filter(ClusterReport.Node::leader)
+                .findFirst()
+                .orElseThrow()
+                .name();
+    }
+
+    public long getPid(String name) {
+        return new PidFile(directory, name).findPid().orElseThrow();
+    }
+
+    public void kill(String... names) {
+        List<ProcessHandle> processes = Stream.of(names)
+                .map(name -> ProcessHandle.of(getPid(name)).orElseThrow())
+                .toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        await().atMost(TIMEOUT).until(() -> processes.stream().noneMatch(ProcessHandle::isAlive));
+    }
+
+    /** Sends a signal such as STOP or CONT. */
+    public void signal(String name, String signalName) throws IOException, InterruptedException {
+        Process kill = new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + getPid(name)).start();
+        assertThat(kill.waitFor()).isZero();
+    }
+
+    public void wipeDisk(String name) throws IOException {
+        SyncedFiles.deleteTree(directory.getDataDirectory(name));
+    }
+
+    public static void copyTree(Path source, Path destination) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, destination.resolve(source.relativize(path).toString()));
+            }
+        }
+    }
+
+    /** Returns the acknowledgements in the histories of the workers that were started with {@code --history}. */
+    public List<JsonNode> readAcknowledgements() throws IOException {
+        List<JsonNode> acknowledgements = new ArrayList<>();
+        for (String name : directory.readConfig().listWorkerNames()) {
+            String history = Files.readString(directory.getHistoryFile(name));
+            history.substring(0, history.lastIndexOf('\n') + 1)
+                    .lines()
+                    .map(JsonMapper.shared()::readTree)
+                    .filter(line -> line.get("event").asString().equals("acknowledged"))
+                    .forEach(acknowledgements::add);
+        }
+        return acknowledgements;
+    }
+
+    @Override
+    public void close() {
+        if (directory.hasConfig()) {
+            administer("down").assertExitCode(0);
+        }
+    }
+}

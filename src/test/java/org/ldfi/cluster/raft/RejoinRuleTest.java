@@ -1,0 +1,162 @@
+package org.ldfi.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.cluster.proto.Epoch;
+import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.Phase;
+import org.ldfi.cluster.proto.RecoverRequest;
+import org.ldfi.cluster.raft.RejoinRule.Copy;
+import org.ldfi.cluster.raft.RejoinRule.Decision;
+import org.ldfi.cluster.raft.RejoinRule.Keep;
+import org.ldfi.cluster.raft.RejoinRule.StartEpoch;
+import org.ldfi.cluster.raft.RejoinRule.Wait;
+import org.ldfi.cluster.store.LogPositions;
+
+class RejoinRuleTest {
+    private static final Epoch EPOCH =
+            Epoch.newBuilder().setNumber(7).setStart(LogPositions.EMPTY).build();
+
+    /**
+     * A majority acknowledged entry 100 in term 5. The others lag, and one of them may still lead in term 4. Up to f
+     * disks are then emptied or rolled back, other nodes restart, and an arbitrary subset answers.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 7})
+    void noCoordinatorStartsWithoutTheCommittedEntryAndItsTerm(int count) {
+        int startCount = 0;
+        for (int seed = 0; seed < 20_000; seed++) {
+            Random random = new Random(seed);
+            List<NodeState> nodes = generateCluster(count, random);
+            NodeState self = nodes.get(random.nextInt(count));
+            if (self.getPhase() == Phase.PHASE_ACTIVE) {
+                continue;
+            }
+            List<NodeState> answers = nodes.stream()
+                    .filter(node -> !node.equals(self) && random.nextInt(5) > 0)
+                    .toList();
+            Decision decision = new RejoinRule(listNames(count), self, answers).decide();
+            if (!(decision instanceof Wait)) {
+                startCount++;
+                NodeState log = decision instanceof Copy copy ? copy.source() : self;
+                long term = decision instanceof Copy copy ? copy.term() : ((Keep) decision).term();
+                assertThat(log.getLastEntry().getIndex()).as("seed %d", seed).isGreaterThanOrEqualTo(100);
+                assertThat(term).as("seed %d", seed).isGreaterThanOrEqualTo(5);
+            }
+        }
+        assertThat(startCount).isGreaterThan(1000);
+    }
+
+    private static List<NodeState> generateCluster(int count, Random random) {
+        int holderCount = count / 2 + 1;
+        List<Integer> lostIndexes =
+                new ArrayList<>(IntStream.range(0, count).boxed().toList());
+        Collections.shuffle(lostIndexes, random);
+        lostIndexes = lostIndexes.subList(0, random.nextInt(holderCount));
+        List<NodeState> nodes = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            NodeState node = index < holderCount
+                    ? createRestarted(index, 5, 100 + (index == 0 ? 5 : random.nextInt(5)))
+                    : createRestarted(index, 4, 90 + random.nextInt(5));
+            if (lostIndexes.contains(index)) {
+                node = random.nextBoolean() ? createEmpty(index) : createRestarted(index, 4, random.nextInt(95));
+            } else if (random.nextInt(4) > 0) {
+                node = activate(node, index == 0 || index == holderCount);
+            }
+            nodes.add(node);
+        }
+        return nodes;
+    }
+
+    @Test
+    void afterAPowerCutTheMostAdvancedLogStartsFirstAndTheOthersCopyIt() {
+        NodeState behind = createRestarted(0, 6, 9).toBuilder().setTerm(8).build();
+        NodeState ahead = createRestarted(1, 7, 5);
+        NodeState empty = createEmpty(2);
+
+        assertThat(decide(ahead, behind, empty)).isEqualTo(new Keep(8));
+        assertThat(decide(behind, ahead, empty)).isInstanceOf(Wait.class);
+        assertThat(decide(empty, activate(ahead, false), behind)).isEqualTo(new Copy(activate(ahead, false), 8));
+    }
+
+    @Test
+    void oneOfFiveRejoinsWhileAnotherIsDownOnlyIfTheLeaderAnswers() {
+        NodeState self = createEmpty(0);
+        List<NodeState> answers = new ArrayList<>(IntStream.of(1, 2, 3)
+                .mapToObj(index -> activate(createRestarted(index, 5, 50), false))
+                .toList());
+        assertThat(new RejoinRule(listNames(5), self, answers).decide()).isInstanceOf(Wait.class);
+
+        answers.set(2, activate(answers.get(2), true));
+        assertThat(new RejoinRule(listNames(5), self, answers).decide()).isEqualTo(new Copy(answers.get(2), 5));
+    }
+
+    @Test
+    void onlyTheFirstCoordinatorCreatesALogAndNeverOverADamagedOne() {
+        NodeState damaged = createEmpty(2).toBuilder().setDamaged(true).build();
+
+        assertThat(decide(createEmpty(0), createEmpty(1), createEmpty(2))).isInstanceOf(StartEpoch.class);
+        assertThat(decide(createEmpty(1), createEmpty(0), createEmpty(2))).isInstanceOf(Wait.class);
+        assertThat(decide(createEmpty(0), createEmpty(1))).isInstanceOf(Wait.class);
+        assertThat(decide(createEmpty(0), createEmpty(1), damaged)).isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void aMajorityOfEmptyDisksWaitsUntilTheOperatorNamesASource() {
+        NodeState survivor = createRestarted(2, 3, 40);
+        RejoinRule rule = new RejoinRule(listNames(3), survivor, List.of(createEmpty(0), createEmpty(1)));
+
+        assertThat(((Wait) rule.decide()).blocker().getRemedy()).contains("cluster recover");
+        assertThat(rule.decideRecovery(RecoverRequest.newBuilder()
+                        .setEpochNumber(9)
+                        .setSource("node-2")
+                        .build()))
+                .isEqualTo(new StartEpoch(9, 3));
+    }
+
+    @Test
+    void anAnswerWithAnotherMembershipDoesNotCount() {
+        NodeState moved = activate(createRestarted(2, 3, 40), true).toBuilder()
+                .setMembership("other")
+                .build();
+
+        assertThat(decide(createRestarted(0, 3, 40), createRestarted(1, 3, 40), moved))
+                .isInstanceOf(Wait.class);
+    }
+
+    private static Decision decide(NodeState self, NodeState... answers) {
+        return new RejoinRule(listNames(3), self, List.of(answers)).decide();
+    }
+
+    private static List<String> listNames(int count) {
+        return IntStream.range(0, count).mapToObj(index -> "node-" + index).toList();
+    }
+
+    private static NodeState createEmpty(int index) {
+        return NodeState.newBuilder()
+                .setName("node-" + index)
+                .setPhase(Phase.PHASE_REJOINING)
+                .setLastEntry(LogPositions.EMPTY)
+                .build();
+    }
+
+    private static NodeState createRestarted(int index, long term, long lastIndex) {
+        return createEmpty(index).toBuilder()
+                .setEpoch(EPOCH)
+                .setTerm(term)
+                .setLastEntry(LogPositions.of(term, lastIndex))
+                .build();
+    }
+
+    private static NodeState activate(NodeState node, boolean isLeader) {
+        return node.toBuilder().setPhase(Phase.PHASE_ACTIVE).setLeader(isLeader).build();
+    }
+}
