@@ -1,7 +1,11 @@
 package org.ldfi.benchmarks.baseline;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +38,12 @@ final class MonotoneLdfi {
     private final Interner<Fault> points = new Interner<>();
 
     private final List<int[]> clauses = new ArrayList<>();
+    private final List<BitSet> supports = new ArrayList<>();
+    private final List<FaultSet> failingSets = new ArrayList<>();
+    /** Earlier candidates without one fault, which may have further completions. */
+    private final Deque<FaultSet> prefixes = new ArrayDeque<>();
+
+    private final Set<FaultSet> queuedPrefixes = new HashSet<>();
 
     MonotoneLdfi(BudgetedRunner runner, int maxFaults) {
         this.runner = runner;
@@ -45,7 +55,10 @@ final class MonotoneLdfi {
         clauses.add(runCandidate(FaultSet.EMPTY));
         int size = 1;
         while (size <= maxFaults && runner.hasBudget()) {
-            size += exhaustSize(size) ? 1 : 0;
+            if (exhaustSize(size)) {
+                size++;
+                prefixes.clear();
+            }
         }
         return size > maxFaults;
     }
@@ -62,10 +75,19 @@ final class MonotoneLdfi {
                 solver.addClause(new VecInt(clause.clone()));
             }
             while (runner.hasBudget() && points.size() <= variableCount) {
-                if (!solver.isSatisfiable()) {
-                    return true;
+                FaultSet candidate = findNeighbour();
+                if (candidate == null) {
+                    if (!solver.isSatisfiable()) {
+                        return true;
+                    }
+                    candidate = decodeModel(solver.model());
                 }
-                int[] clause = runCandidate(decodeModel(solver.model()));
+                for (Fault fault : candidate.faults()) {
+                    if (queuedPrefixes.add(candidate.without(fault))) {
+                        prefixes.push(candidate.without(fault));
+                    }
+                }
+                int[] clause = runCandidate(candidate);
                 clauses.add(clause);
                 if (points.size() <= variableCount) {
                     solver.addClause(new VecInt(clause.clone()));
@@ -79,6 +101,37 @@ final class MonotoneLdfi {
         }
     }
 
+    /** Returns a solution that differs from an earlier one in one fault, or null. This saves most calls of Sat4j. */
+    private FaultSet findNeighbour() {
+        for (; !prefixes.isEmpty(); prefixes.pop()) {
+            FaultSet prefix = prefixes.peek();
+            int[] prefixIds = prefix.faults().stream().mapToInt(points::findId).toArray();
+            BitSet completions = new BitSet();
+            completions.set(0, points.size());
+            for (int index = 0; index < supports.size() && !completions.isEmpty(); index++) {
+                if (!containsAny(supports.get(index), prefixIds)) {
+                    completions.and(supports.get(index));
+                }
+            }
+            for (int id = completions.nextSetBit(0); id >= 0; id = completions.nextSetBit(id + 1)) {
+                FaultSet candidate = prefix.with(points.getValue(id));
+                if (failingSets.stream().noneMatch(set -> set.faults().stream().allMatch(candidate::contains))) {
+                    return candidate;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static boolean containsAny(BitSet support, int[] ids) {
+        for (int id : ids) {
+            if (support.get(id)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private FaultSet decodeModel(int[] model) {
         return new FaultSet(Arrays.stream(model)
                 .filter(literal -> literal > 0 && literal <= points.size())
@@ -90,13 +143,17 @@ final class MonotoneLdfi {
     private int[] runCandidate(FaultSet candidate) {
         CheckedEvidence checked = runner.runSet(candidate);
         if (checked.judgement().outcome() != Outcome.PASS) {
+            failingSets.add(candidate);
             return candidate.faults().stream()
                     .mapToInt(fault -> -points.findId(fault) - 1)
                     .toArray();
         }
         Set<Fault> support = new LinkedHashSet<>();
         collectSupport(checked.root(), "", support);
-        return support.stream().mapToInt(point -> points.internValue(point) + 1).toArray();
+        BitSet ids = new BitSet();
+        support.forEach(point -> ids.set(points.internValue(point)));
+        supports.add(ids);
+        return ids.stream().map(id -> id + 1).toArray();
     }
 
     private static void collectSupport(TraceNode node, String pathPrefix, Set<Fault> support) {

@@ -137,9 +137,11 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         return summarizeSearch(search, answers);
     }
 
+    /** Returns the notices other than those about a class split or a feature that the guarded search lacks. */
     private static List<String> listBrokenPromises(Search search) {
         return search.getNotices().stream()
-                .filter(notice -> !notice.contains("split the request classes"))
+                .filter(notice ->
+                        !notice.contains("split the request classes") && !notice.contains("search does not derive"))
                 .toList();
     }
 

@@ -13,6 +13,7 @@ import org.ldfi.target.meshfile.MeshFile;
 
 class DifferentialTest {
     private static final int CASE_COUNT = 2000;
+    private static final int EXTENDED_CASE_COUNT = 400;
 
     @Test
     void searchEqualsTheOracleOnHostileMeshes() {
@@ -26,6 +27,14 @@ class DifferentialTest {
                         .count())
                 .as("cases with a failing set")
                 .isGreaterThan(CASE_COUNT / 2);
+    }
+
+    @Test
+    void searchEqualsTheOracleWithRacesAndEveryFaultKind() {
+        LongStream.range(0, EXTENDED_CASE_COUNT)
+                .parallel()
+                .forEach(seed ->
+                        DifferentialCase.generateExtendedCase(seed).checkAndDescribe(DifferentialCase::checkCase));
     }
 
     /** A fault on the disk fails the export for one device only, and the span of that test is lost with the export. */
