@@ -10,8 +10,11 @@ function getText(url, headers) {
   return new Promise((resolve, reject) => {
     http.get(url, {headers, signal: AbortSignal.timeout(TIMEOUT_MS)}, (response) => {
       response.toArray().then((chunks) => {
-        if (response.statusCode === 200) resolve(Buffer.concat(chunks).toString());
-        else reject(new Error(`status ${response.statusCode} from ${url}`));
+        if (response.statusCode === 200) {
+          resolve(Buffer.concat(chunks).toString());
+        } else {
+          reject(new Error(`status ${response.statusCode} from ${url}`));
+        }
       }, reject);
     }).on('error', reject);
   });

@@ -99,7 +99,7 @@ final class CampaignOptions {
     /** Returns the number of embedded workers, within the limit of the system under test. */
     int getWorkerCount(TargetFactory factory) {
         int count = workerCount == null
-                ? Runtime.getRuntime().availableProcessors()
+                ? factory.getMaxConcurrency().orElse(Runtime.getRuntime().availableProcessors())
                 : (int) checkRange("--workers", workerCount, 1, MAX_WORKER_COUNT);
         return Math.min(count, factory.getMaxConcurrency().orElse(count));
     }

@@ -32,17 +32,31 @@ import org.ldfi.target.TargetSpec;
  * The size of a campaign, from the fault-free run of its first seed and request.
  *
  * @param points the injection points in scope that the run reached
- * @param runMs how long the run took, with the start of the target
+ * @param runMs how long the run took, with the start of the target; for real services, one run with a dropped message
  */
 record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgement, Set<Fault> points, double runMs) {
     /** Experiments for each point and each unit of k; docs/performance.md has the campaigns that it fits. */
     private static final double GUARDED_EXPERIMENTS_PER_POINT = 1.2;
 
     static CampaignSize measure(TargetFactory factory, SearchOptions options) throws TargetException {
+        options.filter().kinds().forEach(factory::checkKind);
         try (Target target = factory.openTarget()) {
-            return measure(
+            CampaignSize size = measure(
                     target, options, options.seeds().get(0), options.requests().get(0));
+            return factory.usesRealTime() ? size.timeOneDrop(target) : size;
         }
+    }
+
+    /** Most experiments on real services drop a message, and spend their time waiting for the caller's timeout. */
+    private CampaignSize timeOneDrop(Target target) throws TargetException {
+        List<Fault> drops = points.stream()
+                .filter(point -> point.kind() == FaultKind.DROP_REQUEST || point.kind() == FaultKind.DROP_RESPONSE)
+                .sorted()
+                .toList();
+        FaultSet faults = drops.isEmpty() ? FaultSet.EMPTY : FaultSet.of(drops.get(drops.size() - 1));
+        long startNs = System.nanoTime();
+        target.run(new Experiment(options.seeds().get(0), options.requests().get(0), faults));
+        return new CampaignSize(options, evidence, judgement, points, (System.nanoTime() - startNs) / 1e6);
     }
 
     /** Throws an {@link InputException} if every fault-free run passes and reaches no point in scope. */

@@ -3,6 +3,7 @@ package org.ldfi.target;
 import java.util.List;
 import java.util.OptionalInt;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 
@@ -20,6 +21,14 @@ public interface TargetFactory extends AutoCloseable {
     default OptionalInt getMaxConcurrency() {
         return OptionalInt.empty();
     }
+
+    /** Returns whether timeouts take real time, so that an experiment with a dropped message is slower than others. */
+    default boolean usesRealTime() {
+        return false;
+    }
+
+    /** Throws an {@code InputException} if it is known that the target cannot inject faults of {@code kind}. */
+    default void checkKind(FaultKind kind) {}
 
     /** Throws an {@code InputException} if it is known without a run that {@code fault} is no injection point. */
     default void checkFault(Fault fault) {}

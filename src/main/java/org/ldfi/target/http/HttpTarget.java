@@ -4,7 +4,6 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
@@ -20,10 +19,11 @@ import org.slf4j.LoggerFactory;
 record HttpTarget(ServicesFile file, SharedSystem system) implements Target {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpTarget.class);
     private static final int MAX_TIMEOUT_DISCARDS = 3;
+    private static final int MAX_SHARED_DISCARDS = 3;
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
-        experiment.faults().faults().forEach(HttpTarget::checkKind);
+        experiment.faults().faults().forEach(fault -> checkKind(fault.kind()));
         try {
             Observation first = observeRun(experiment, false);
             String nondeterminism = findAmbiguity(first);
@@ -47,10 +47,10 @@ record HttpTarget(ServicesFile file, SharedSystem system) implements Target {
         }
     }
 
-    static void checkKind(Fault fault) {
-        if (!FaultKind.DEFAULTS.contains(fault.kind())) {
-            throw new InputException(
-                    "the HTTP proxy cannot inject '" + fault.kind().getLabel() + "' faults");
+    static void checkKind(FaultKind kind) {
+        if (!FaultKind.DEFAULTS.contains(kind) && kind != FaultKind.OUTAGE) {
+            throw new InputException("the HTTP proxy cannot inject '" + kind.getLabel()
+                    + "' faults; it supports crash, drop-request, drop-response and outage");
         }
     }
 
@@ -59,6 +59,7 @@ record HttpTarget(ServicesFile file, SharedSystem system) implements Target {
             throws TargetException, IOException, InterruptedException {
         boolean isExclusive = startsExclusive || file.concurrency() == 1;
         int timeoutDiscardCount = 0;
+        int sharedDiscardCount = 0;
         while (true) {
             Observation observation = system.executeRun(experiment, isExclusive);
             String processFailure = observation.processFailure();
@@ -66,8 +67,12 @@ record HttpTarget(ServicesFile file, SharedSystem system) implements Target {
             if (!isExclusive
                     && (processFailure != null
                             || !observation.record().getUntracedCalls().isEmpty())) {
-                // Any of the concurrent runs may be the cause.
-                isExclusive = true;
+                // Any of the concurrent runs may be the cause. The likeliest runs alone, and the others try again
+                // together.
+                sharedDiscardCount++;
+                isExclusive = processFailure != null
+                        || observation.record().isLikelyUntracedCaller()
+                        || sharedDiscardCount == MAX_SHARED_DISCARDS;
             } else if (processFailure != null) {
                 throw new TargetException(processFailure);
             } else if (slowPath != null && timeoutDiscardCount < MAX_TIMEOUT_DISCARDS) {

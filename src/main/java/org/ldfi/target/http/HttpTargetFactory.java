@@ -37,8 +37,18 @@ public final class HttpTargetFactory implements TargetFactory {
     }
 
     @Override
+    public boolean usesRealTime() {
+        return true;
+    }
+
+    @Override
+    public void checkKind(FaultKind kind) {
+        HttpTarget.checkKind(kind);
+    }
+
+    @Override
     public void checkFault(Fault fault) {
-        HttpTarget.checkKind(fault);
+        checkKind(fault.kind());
         List<String> instances = file.services().stream()
                 .filter(service -> service.proxyRules() != null)
                 .flatMap(service ->

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.ldfi.target.TargetFactory;
@@ -76,14 +78,7 @@ final class FakeServices implements AutoCloseable {
 
     /** Calls {@code target}, such as {@code a/path}, with the context of {@code parent}: a status or a network result. */
     String sendCall(Call parent, String target, String body, Duration timeout) throws Exception {
-        int pathIndex = target.indexOf('/');
-        String variable = Deployment.formatVariablePrefix(target.substring(0, pathIndex)) + "_URL=";
-        String url = Files.readAllLines(directory.resolve("environment")).stream()
-                .filter(line -> line.startsWith(variable))
-                .findFirst()
-                .orElseThrow()
-                .substring(variable.length());
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + target.substring(pathIndex)))
+        HttpRequest.Builder request = HttpRequest.newBuilder(resolveTarget(target))
                 .timeout(timeout)
                 .POST(HttpRequest.BodyPublishers.ofString(body));
         for (String header : List.of("Traceparent", "Tracestate")) {
@@ -102,6 +97,28 @@ final class FakeServices implements AutoCloseable {
     /** Makes one call that is not expected to time out, and returns 200 if that succeeds. */
     int forwardCall(Call parent, String target) throws Exception {
         return sendCall(parent, target, "", LONG_TIMEOUT).equals("200") ? 200 : 502;
+    }
+
+    /** Sends a request, and closes its connection once the handler has begun. */
+    void abandonCall(Call parent, String target, CountDownLatch handlerBegan) throws IOException, InterruptedException {
+        URI uri = resolveTarget(target);
+        try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+            String traceparent = parent.headers().get("Traceparent").get(0);
+            String request = "GET " + uri.getPath() + " HTTP/1.1\r\ntraceparent: " + traceparent + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            handlerBegan.await();
+        }
+    }
+
+    private URI resolveTarget(String target) throws IOException {
+        int pathIndex = target.indexOf('/');
+        String variable = Deployment.formatVariablePrefix(target.substring(0, pathIndex)) + "_URL=";
+        String url = Files.readAllLines(directory.resolve("environment")).stream()
+                .filter(line -> line.startsWith(variable))
+                .findFirst()
+                .orElseThrow()
+                .substring(variable.length());
+        return URI.create(url + target.substring(pathIndex));
     }
 
     private static void serveExchange(HttpExchange exchange, Handler handler) throws IOException {

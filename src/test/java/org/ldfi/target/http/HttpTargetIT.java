@@ -56,6 +56,7 @@ class HttpTargetIT {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             crash:b.0                                        | unavailable | 0
+            outage:b                                         | unavailable | 0
             drop-request:a.post.x@1/b.post.y@1               | timeout     | 0
             drop-response:a.post.x@1/b.post.y@1              | timeout     | 1
             crash:b.0 drop-response:a.post.x@1/b.post.y@1    | timeout     | 0
@@ -175,19 +176,23 @@ class HttpTargetIT {
 
     @Test
     void runWithATimeoutThatNoFaultExplainsIsRepeated() throws Exception {
-        AtomicInteger callCount = new AtomicInteger();
+        AtomicInteger runCount = new AtomicInteger();
+        CountDownLatch slowCallArrived = new CountDownLatch(1);
         CountDownLatch callerGaveUp = new CountDownLatch(1);
         services.addService("entry", "", call -> {
-            if (services.sendCall(call, "a/x", "", SHORT_TIMEOUT).equals("200")) {
-                return 200;
+            // The first run is the warm-up.
+            if (runCount.incrementAndGet() != 3) {
+                return services.forwardCall(call, "a/x");
             }
-            if (callCount.get() >= 3) {
-                callerGaveUp.countDown();
-            }
+            services.abandonCall(call, "a/slow", slowCallArrived);
+            // After a later exchange, the proxy has seen the first connection close.
+            services.forwardCall(call, "a/x");
+            callerGaveUp.countDown();
             return 504;
         });
         services.addService("a", "", call -> {
-            if (callCount.incrementAndGet() == 3) {
+            if (call.uri().getPath().equals("/slow")) {
+                slowCallArrived.countDown();
                 callerGaveUp.await();
             }
             return 200;

@@ -65,6 +65,9 @@ final class Attempt {
         this.arrivalSequence = run.recordEvent();
         this.isCallerWaiting = injection != Injection.RESET;
         this.isHandlerRunning = injection.hasHandler;
+        if (injection == Injection.RESET) {
+            run.recordFailure();
+        }
     }
 
     void recordRequestBytes(ByteBuffer bytes) {
@@ -87,6 +90,7 @@ final class Attempt {
         synchronized (run) {
             if (isCallerWaiting) {
                 isCallerWaiting = false;
+                run.recordFailure();
                 run.recordEvent();
             }
         }

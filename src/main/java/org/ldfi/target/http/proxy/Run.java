@@ -31,6 +31,8 @@ public final class Run {
     private @Nullable String unreachableInstance;
     private long eventCount;
     private long lastEventNanos = System.nanoTime();
+    private long lastFailureNanos = Long.MIN_VALUE;
+    private boolean isLikelyUntracedCaller;
     private boolean isEnded;
     private boolean isAborted = true;
 
@@ -55,7 +57,7 @@ public final class Run {
     public synchronized RunRecord awaitEnd(Duration settleTime, Duration timeout) throws InterruptedException {
         try {
             isAborted = !awaitNone(Attempt::isOpen, settleTime, timeout);
-            return new RunRecord(rootChildren, untracedCalls, unreachableInstance);
+            return new RunRecord(rootChildren, untracedCalls, isLikelyUntracedCaller, unreachableInstance);
         } finally {
             abort();
         }
@@ -129,7 +131,10 @@ public final class Run {
     }
 
     private Injection chooseInjection(Attempt.Position position) {
-        boolean isDown = faults.contains(new Fault(FaultKind.CRASH, position.instance()));
+        boolean isDown = faults.contains(new Fault(FaultKind.CRASH, position.instance()))
+                || faults.contains(new Fault(
+                        FaultKind.OUTAGE,
+                        position.instance().substring(0, position.instance().lastIndexOf('.'))));
         if (faults.contains(new Fault(FaultKind.DROP_REQUEST, position.path()))) {
             return Injection.DROP_REQUEST;
         }
@@ -139,10 +144,20 @@ public final class Run {
         return isDown ? Injection.RESET : Injection.NONE;
     }
 
-    synchronized void recordUntracedCall(String callName) {
+    synchronized void recordUntracedCall(String callName, boolean isLikelyCaller) {
+        isLikelyUntracedCaller |= isLikelyCaller;
         if (untracedCalls.size() < MAX_ATTEMPT_COUNT) {
             untracedCalls.add(callName);
         }
+    }
+
+    /** Records that a caller has just seen a reset or a timeout. */
+    synchronized void recordFailure() {
+        lastFailureNanos = System.nanoTime();
+    }
+
+    synchronized long getLastFailureNanos() {
+        return lastFailureNanos;
     }
 
     synchronized void recordUnreachable(String instance) {

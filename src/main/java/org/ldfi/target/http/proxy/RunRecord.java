@@ -22,14 +22,20 @@ public final class RunRecord {
     private final List<Span> descendants = new ArrayList<>();
     private final SortedMap<String, String> attemptSummaries = new TreeMap<>();
     private final SortedSet<String> untracedCalls;
+    private final boolean isLikelyUntracedCaller;
     private final int rootChildCount;
     private final @Nullable String unreachableInstance;
     private @Nullable String unfinishedPath;
     private @Nullable String unexplainedTimeoutPath;
     private @Nullable String ambiguousPath;
 
-    RunRecord(List<Attempt> rootChildren, SortedSet<String> untracedCalls, @Nullable String unreachableInstance) {
+    RunRecord(
+            List<Attempt> rootChildren,
+            SortedSet<String> untracedCalls,
+            boolean isLikelyUntracedCaller,
+            @Nullable String unreachableInstance) {
         this.untracedCalls = new TreeSet<>(untracedCalls);
+        this.isLikelyUntracedCaller = isLikelyUntracedCaller;
         this.unreachableInstance = unreachableInstance;
         this.rootChildCount = rootChildren.size();
         addAttempts(ROOT_ID, rootChildren);
@@ -51,6 +57,11 @@ public final class RunRecord {
     /** Returns the names of calls that arrived during the run and could not be placed in any run. */
     public SortedSet<String> getUntracedCalls() {
         return untracedCalls;
+    }
+
+    /** Returns a guess whether this run made an untraced call. It may order work, but proves nothing. */
+    public boolean isLikelyUntracedCaller() {
+        return isLikelyUntracedCaller;
     }
 
     /** Returns an instance that refused the proxy's own connection, which is no injected fault. */

@@ -76,7 +76,7 @@ public final class RunRegistry {
                     String callName = service.formatCallName(request) + nameSuffix;
                     Attempt attempt = run.beginAttempt(context.attemptId(), callName, route.instance(), callerCloser);
                     if (attempt == null) {
-                        run.recordUntracedCall(callName);
+                        run.recordUntracedCall(callName, true);
                         return new Decision.PassThrough();
                     }
                     attempt.recordRequestBytes(StandardCharsets.UTF_8.encode(request.uri()));
@@ -102,9 +102,15 @@ public final class RunRegistry {
         return new Decision.PassThrough();
     }
 
-    /** Any active run may be the one that lost its context. */
+    /** Any active run may have lost its context. That mostly happens in a fallback, right after a failed attempt. */
     synchronized void recordUntracedCall(String callName) {
-        activeRuns.values().forEach(run -> run.recordUntracedCall(callName));
+        long lastFailureNanos = activeRuns.values().stream()
+                .mapToLong(Run::getLastFailureNanos)
+                .max()
+                .orElse(0);
+        activeRuns
+                .values()
+                .forEach(run -> run.recordUntracedCall(callName, run.getLastFailureNanos() == lastFailureNanos));
     }
 
     private static TraceState getEndState(Run run) {
