@@ -121,12 +121,12 @@ final class CausalSlice {
         // Without a reference only an abnormal result stands out. A retry after a selected attempt completes the
         // picture.
         return (node.reference == null && !run.span().getResult().equals(Results.OK))
-                || (run.isCall() && parent.children.stream().anyMatch(sibling -> isEarlierAttempt(sibling, run)));
+                || (run.isCall() && parent.children.stream().anyMatch(sibling -> isOtherAttempt(sibling, run)));
     }
 
-    private static boolean isEarlierAttempt(AlignedNode sibling, RunNode attempt) {
+    private static boolean isOtherAttempt(AlignedNode sibling, RunNode attempt) {
         return sibling.failing != null
-                && sibling.failing.span().getStage() < attempt.span().getStage()
+                && !sibling.failing.span().getName().equals(attempt.span().getName())
                 && AlignedNode.isSameCall(sibling.failing, attempt);
     }
 
@@ -147,7 +147,7 @@ final class CausalSlice {
                 && run.faults().isEmpty();
     }
 
-    /** Selects, among the children that ended their stages, those that lost the most time. */
+    /** Selects, among the children that ended last of those that started together, those that lost the most time. */
     private void explainDelay(AlignedNode node) {
         if (node.failing == null || selectedNodes.size() > MAX_SELECTED_COUNT) {
             return;
@@ -157,17 +157,17 @@ final class CausalSlice {
                 && (node.passing == null || !node.failing.faults().isEmpty())) {
             return;
         }
-        Map<Integer, AlignedNode> lastChildByStage = new HashMap<>();
+        Map<Long, AlignedNode> lastChildByStartMs = new HashMap<>();
         for (AlignedNode child : node.children) {
             if (child.failing != null) {
-                lastChildByStage.merge(
-                        child.getSpan().getStage(),
+                lastChildByStartMs.merge(
+                        child.getSpan().getStartMs(),
                         child,
                         (last, next) ->
                                 next.getSpan().getEndMs() > last.getSpan().getEndMs() ? next : last);
             }
         }
-        lastChildByStage.values().stream()
+        lastChildByStartMs.values().stream()
                 .filter(child -> child.getDelayMs() > 0)
                 .sorted(Comparator.comparingLong(AlignedNode::getDelayMs).reversed())
                 .limit(MAX_DELAYED_STAGE_COUNT)

@@ -61,9 +61,9 @@ public final class CauseSentence {
     private static String describeEffect(FindingRecord finding) {
         Cause cause = finding.cause();
         String mechanism = cause.mechanism();
-        String owner = cause.service().isEmpty() ? "the client" : cause.service();
+        String location = cause.service().isEmpty() ? "" : " in " + cause.service();
         if (mechanism.startsWith(RETURNED)) {
-            return cause.subject() + " in " + owner + " returns " + mechanism.substring(RETURNED.length());
+            return cause.subject() + location + " returns " + mechanism.substring(RETURNED.length());
         }
         if (mechanism.startsWith(COUNT_AT_LEAST)) {
             return "counter " + cause.subject() + " reaches " + mechanism.substring(COUNT_AT_LEAST.length())
@@ -73,10 +73,10 @@ public final class CauseSentence {
             return "counter " + cause.subject() + " stays below " + mechanism.substring(COUNT_BELOW.length());
         }
         return switch (mechanism) {
-            case "no attempt succeeded" -> "every attempt of call " + cause.subject() + " in " + owner + " fails";
-            case "deadline exceeded" -> cause.subject() + " in " + owner + " exceeds its deadline";
+            case "no attempt succeeded" -> "every attempt of call " + cause.subject() + location + " fails";
+            case "deadline exceeded" -> cause.subject() + location + " exceeds its deadline";
             case "counter limit reached" ->
-                owner + " abandons a call because the shared counter " + cause.subject() + " is at its limit";
+                "a call" + location + " gives up because the shared counter " + cause.subject() + " is at its limit";
             default ->
                 finding.kind() == Outcome.MISSING_EVIDENCE
                         ? finding.reason()

@@ -1,5 +1,6 @@
 package org.ldfi.report.story;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
-import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
@@ -76,20 +76,21 @@ public final class Stories {
                     "A repeated run gave other evidence than the campaign's runs: the target has changed or is"
                             + " nondeterministic.");
         }
-        if (passing == null
-                || passing.root() == null
-                || passing.judgement() == null
-                || passing.judgement().outcome() != Outcome.PASS) {
-            String limitation = finding.faults().size() == 0 ? "" : "No passing run is available for comparison.";
-            return new Story(null, StoryBuilder.buildTree(failingRoot, null, finding.faults()), limitation);
+        List<String> limitations = new ArrayList<>();
+        if (!failingRoot.collectFaults().equals(finding.faults())) {
+            limitations.add("The evidence lacks the span at which one of the faults was injected.");
         }
-        String limitation = passing.experiment().request().equals(finding.request())
-                ? ""
-                : "The passing run is of the most similar request that the campaign ran without faults.";
+        Trace reference = passing != null && passing.hasPassed() ? passing : null;
+        if (reference == null && finding.faults().size() > 0) {
+            limitations.add("No passing run is available for comparison.");
+        }
+        if (reference != null && !reference.experiment().request().equals(finding.request())) {
+            limitations.add("The passing run is of the most similar request that the campaign ran without faults.");
+        }
         return new Story(
-                passing.experiment(),
-                StoryBuilder.buildTree(failingRoot, passing.root(), finding.faults()),
-                limitation);
+                reference == null ? null : reference.experiment(),
+                StoryBuilder.buildTree(failingRoot, reference == null ? null : reference.root(), finding.faults()),
+                String.join(" ", limitations));
     }
 
     /** Returns whether {@code trace} has the evidence with which the campaign confirmed {@code finding}. */

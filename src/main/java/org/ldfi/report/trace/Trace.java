@@ -6,6 +6,7 @@ import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
 
 /**
  * The outcome of asking for one experiment's full trace.
@@ -25,6 +26,10 @@ public record Trace(
         return checked.root() == null
                 ? new Trace(experiment, checked.judgement(), null, "the evidence has no span tree")
                 : new Trace(experiment, checked.judgement(), RunNode.build(checked.root(), experiment.faults()), "");
+    }
+
+    public boolean hasPassed() {
+        return judgement != null && judgement.outcome() == Outcome.PASS;
     }
 
     public static Trace ofProblem(Experiment experiment, String problem) {
