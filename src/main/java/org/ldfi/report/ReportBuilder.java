@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -89,11 +90,19 @@ public final class ReportBuilder {
                 Objects.requireNonNull(summariesById.get(set.findingId())).addSet(set);
             }
         });
+        List<Report.Entry> entries = summariesById.values().stream()
+                .map(summary -> createEntry(summary, storyFile))
+                .toList();
+        for (Report.Entry entry : entries) {
+            // The final check of a counter belongs to no service; the services that add to it hold the cause.
+            String service = entry.finding().cause().service();
+            (service.isEmpty() ? entry.story().findCountingServices() : Set.of(service))
+                    .forEach(origin ->
+                            mapBuilder.addOrigin(origin, entry.finding().id()));
+        }
         return new Report(
                 result,
-                summariesById.values().stream()
-                        .map(summary -> createEntry(summary, storyFile))
-                        .toList(),
+                entries,
                 comparison,
                 mapBuilder.build(result),
                 acceptancesById.values().stream()

@@ -62,7 +62,8 @@ final class StoryFileUpdater {
         }
         updater.completeCallGraph();
         StoryFile updated = new StoryFile(storiesByKey, updater.graph.getCalls());
-        updated.write(directory);
+        // The emulator gives its calls again in less time than it takes to read them.
+        (source.isEmulated() ? new StoryFile(storiesByKey, List.of()) : updated).write(directory);
         return updated;
     }
 

@@ -24,6 +24,7 @@ public final class ServiceMapBuilder {
     private static final class Tally {
         final Set<String> callees = new TreeSet<>();
         final Set<String> findingIds = new HashSet<>();
+        final Set<String> originFindingIds = new HashSet<>();
 
         @Nullable
         Integer depth;
@@ -83,13 +84,14 @@ public final class ServiceMapBuilder {
                 .retainAll(services);
     }
 
+    /** Records that the cause of a finding lies in the code of {@code service}. */
+    public void addOrigin(String service, String findingId) {
+        getTally(service).originFindingIds.add(findingId);
+    }
+
     public ServiceMap build(CampaignResult result) {
         Integer completeSize = result.stopReason() == StopReason.NONDETERMINISTIC ? null : result.completeUpTo();
         int verifiedSize = completeSize == null ? -1 : Math.min(completeSize, uncertainSize - 1);
-        result.findings().stream()
-                .map(finding -> finding.cause().service())
-                .filter(service -> !service.isEmpty())
-                .forEach(this::getTally);
         List<ServiceMap.Service> services = talliesByService.entrySet().stream()
                 .map(entry -> buildService(entry.getKey(), entry.getValue(), verifiedSize, result.findings()))
                 .toList();
@@ -112,7 +114,7 @@ public final class ServiceMapBuilder {
                         finding -> commonServicesByFindingId
                                 .getOrDefault(finding.id(), Set.of())
                                 .contains(name)),
-                selectIds(findings, finding -> finding.cause().service().equals(name)));
+                selectIds(findings, finding -> tally.originFindingIds.contains(finding.id())));
     }
 
     private static List<String> selectIds(List<FindingRecord> findings, Predicate<FindingRecord> predicate) {

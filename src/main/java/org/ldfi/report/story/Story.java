@@ -1,7 +1,10 @@
 package org.ldfi.report.story;
 
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Experiment;
 
 /**
@@ -16,6 +19,24 @@ public record Story(
 
     public static Story withoutTrace(String limitation) {
         return new Story(null, null, limitation);
+    }
+
+    /** Returns the services whose counter additions the story shows. */
+    public Set<String> findCountingServices() {
+        Set<String> services = new TreeSet<>();
+        if (root != null) {
+            collectCountingServices(root, "", services);
+        }
+        return services;
+    }
+
+    private static void collectCountingServices(Node node, String instance, Set<String> services) {
+        if (node.kind() == Kind.COUNTER && !instance.isEmpty()) {
+            services.add(SpanNames.getServiceName(instance));
+        }
+        for (Node child : node.children()) {
+            collectCountingServices(child, node.kind() == Kind.CALL ? node.instance() : instance, services);
+        }
     }
 
     public enum Kind {

@@ -38,7 +38,7 @@ function renderOtherSets(entry) {
     hiddenCount > 0 && createElement('p.muted', {}, `ldfi fault-sets lists the other ${formatNumber(hiddenCount)}.`));
 }
 
-function renderFindingBody(entry, requestCount) {
+function renderFindingBody(entry, result) {
   const {finding, story, change} = entry;
   const attributes = Object.entries(finding.request).map(([key, value]) => createElement('code.chip', {}, `${key}=${value}`));
   return createElement('div.finding-body', {},
@@ -47,7 +47,8 @@ function renderFindingBody(entry, requestCount) {
         ? 'empty' : finding.faults.map(id => createElement('code.fault', {}, id))],
       ['Seed, request', [createElement('code.chip', {}, `seed ${entry.seed}`), attributes]],
       ['Outcome', `${finding.kind}: ${finding.reason}`],
-      ['Affects', `${formatNumber(finding.affected_request_count)} of ${formatCount(requestCount, 'sampled request')}`],
+      ['Affects', `${result.stop_reason === 'complete' ? '' : 'at least '}${formatNumber(finding.affected_request_count)} of `
+        + formatCount(result.scope.request_count, 'sampled request')],
       ['History', change && `First seen ${change.first_seen_at.slice(0, 10)}. ${change.explanation}`],
       ['Acceptance', entry.acceptance_text],
       ['Other sets', finding.fault_set_count > 1 && renderOtherSets(entry)],
@@ -62,12 +63,12 @@ function renderFindingBody(entry, requestCount) {
     ]);
 }
 
-function renderFinding(entry, requestCount) {
+function renderFinding(entry, result) {
   const {finding} = entry;
   const size = finding.faults.length;
   const buildBody = ({target}) => {
     if (target.open && target.children.length === 1) {
-      target.append(renderFindingBody(entry, requestCount));
+      target.append(renderFindingBody(entry, result));
     }
   };
   return createElement(`details.finding.${entry.accepted ? 'accepted' : ''}`, {id: `finding-${finding.id}`, toggle: buildBody},
@@ -95,7 +96,7 @@ function renderFindings(report) {
   }
   const order = report.comparison === null ? 'Smallest first.' : 'New first, then smallest first.';
   return createSection('findings', 'Findings', `${order} Each is one cause, whose fault set failed twice.`,
-    createElement('div.card', {}, entries.map(entry => renderFinding(entry, result.scope.request_count))));
+    createElement('div.card', {}, entries.map(entry => renderFinding(entry, result))));
 }
 
 function renderAbsentFindings(report) {

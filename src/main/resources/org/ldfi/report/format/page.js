@@ -33,15 +33,17 @@ function describeScope(report) {
   const crashLimit = scope.max_crashes < result.max_faults ? `, at most ${formatCount(scope.max_crashes, 'crash', 'crashes')}` : '';
   const classBy = scope.class_by.length > 0 ? `, by ${scope.class_by.join(', ')}` : '';
   const completeness = result.complete_up_to === null ? 'no size complete' : `complete up to ${result.complete_up_to}`;
+  const derivation = result.complete_up_to > 0 ? `; all others up to size ${result.complete_up_to} derived` : '';
   return [
     ['Faults', `k = ${result.max_faults}${crashLimit}; ${completeness}`],
-    ['Requests', `${formatNumber(scope.request_count)} in ${formatCount(result.request_class_count, 'class', 'classes')}${classBy}`],
     ['Fault kinds', createChips(scope.fault_kinds)],
+    ['Requests', `${formatNumber(scope.request_count)} in ${formatCount(result.request_class_count, 'class', 'classes')}${classBy}`],
+    ['Not injected', createChips(scope.uncovered_fault_kinds)],
     ['Seeds', report.seeds.join(', ')],
-    ['Not injected', scope.uncovered_fault_kinds.join(', ')],
     ['Filters', filters.length > 0 ? createChips(filters) : 'none'],
-    ['Failing sets', `${formatNumber(counts.failing_run)} run, ${formatNumber(counts.failing_predicted)} derived`],
+    ['Fault sets', `${formatNumber(result.experiment_count)} run${derivation}`],
     ['Search', `${scope.search}; ${formatCount(counts.audited, 'derived set')} audited`],
+    ['Failing sets', `${formatNumber(counts.failing_run)} run, ${formatNumber(counts.failing_predicted)} derived`],
     ['Relies on', report.promises_text],
     ['Target', [createChips([scope.target_digest.slice(0, 12)].filter(Boolean)), scope.target_version ?? ''].flat().filter(Boolean)],
     ['Baseline', report.comparison && `${report.comparison.baseline}, ${formatInstant(report.comparison.baseline_started_at)}`],

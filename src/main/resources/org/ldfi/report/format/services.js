@@ -35,8 +35,8 @@ class ServiceMapView {
         || right.origin_finding_ids.length - left.origin_finding_ids.length);
     this.tilesByName = new Map(this.services.map(service => [service.name, this.createTile(service)]));
     this.edges = createSvgElement('svg', {class: 'call-edges'});
-    this.details = createElement('div.service-details', {},
-      createElement('p.muted', {}, 'Select a service to see its callers, its callees and its findings.'));
+    this.hint = createElement('p.muted', {}, 'Select a service to see its callers, its callees and its findings.');
+    this.details = createElement('div.service-details', {}, this.hint);
     const layers = [...groupBy(this.services, service => service.depth ?? Number.MAX_SAFE_INTEGER)]
       .sort(([left], [right]) => left - right);
     this.map = createElement('div.service-map', {}, this.edges, layers.map(([, members]) =>
@@ -51,7 +51,7 @@ class ServiceMapView {
     return createElement(`button.service.${service.tolerance.className}.${isCompact ? 'compact' : ''}.${isOrigin ? 'origin' : ''}`, {
       type: 'button',
       title: `${service.name}: tolerates ${service.tolerance.text}`,
-      click: () => this.selectService(service),
+      click: ({currentTarget}) => (currentTarget.matches('.selected') ? this.filterServices('') : this.selectService(service)),
     }, createElement('span', {}, service.name));
   }
 
@@ -85,6 +85,7 @@ class ServiceMapView {
 
   filterServices(query) {
     this.edges.replaceChildren();
+    this.details.replaceChildren(this.hint);
     this.tilesByName.forEach((tile, name) => {
       const isMatch = name.toLowerCase().includes(query.trim().toLowerCase());
       tile.classList.toggle('dimmed', !isMatch);

@@ -71,6 +71,11 @@ class ReportFilesTest {
                 .isEqualTo(Map.of("gateway", "0", "billing", "0", "artwork", "1", "cdn", "1", "ratings", "3"));
         assertThat(services.get("gateway").get("callees").valueStream().map(JsonNode::asString))
                 .containsExactly("artwork", "billing", "cdn", "ratings");
+        assertThat(services.get("billing")
+                        .get("origin_finding_ids")
+                        .valueStream()
+                        .map(JsonNode::asString))
+                .containsExactly(run.findBySubject("charges").id());
         assertThat(services.get("cdn").get("removed_finding_ids").valueStream().map(JsonNode::asString))
                 .containsExactly(run.findBySubject("cdn.get").id());
     }
