@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
@@ -22,6 +23,7 @@ final class CausalSlice {
     private static final int MAX_SELECTED_COUNT = 200;
     private static final int MAX_DELAYED_STAGE_COUNT = 3;
     private static final int MAX_ADDITION_COUNT = 6;
+    private static final Pattern NORMAL_RESULT = Pattern.compile("ok|[123]\\d\\d");
 
     private final Set<AlignedNode> selectedNodes = new HashSet<>();
     private final Set<AlignedNode> expandedNodes = new HashSet<>();
@@ -120,7 +122,8 @@ final class CausalSlice {
         }
         // Without a reference only an abnormal result stands out. A retry after a selected attempt completes the
         // picture.
-        return (node.reference == null && !run.span().getResult().equals(Results.OK))
+        return (node.reference == null
+                        && !NORMAL_RESULT.matcher(run.span().getResult()).matches())
                 || (run.isCall() && parent.children.stream().anyMatch(sibling -> isOtherAttempt(sibling, run)));
     }
 

@@ -14,6 +14,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Request;
+import org.ldfi.model.Results;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.trace.RequestDistance;
@@ -79,6 +80,9 @@ public final class Stories {
         List<String> limitations = new ArrayList<>();
         if (!failingRoot.collectFaults().equals(finding.faults())) {
             limitations.add("The evidence lacks the span at which one of the faults was injected.");
+        }
+        if (failingRoot.span().getResult().equals(Results.PASS)) {
+            limitations.add("The spans show a pass, but incomplete evidence counts as a failure.");
         }
         Trace reference = passing != null && passing.hasPassed() ? passing : null;
         if (reference == null && finding.faults().size() > 0) {
