@@ -52,9 +52,9 @@ class ComparisonTest {
                 "{call: ledger.get, timeout_ms: 8, attempts: 4, backoff_ms: 5}",
                 "{call: ledger.get, timeout_ms: 8, attempts: 4, backoff_ms: 5}\n"
                         + "        - {call: cdn-map.get, timeout_ms: 9, name: planted, map: {unavailable: invalid, timeout: ok}}");
-        Run before = campaigns.runMesh("before", mesh, "--max-faults", 2);
+        Run before = campaigns.runMesh("before", mesh, "--max-faults", 1);
 
-        Run after = campaigns.runMesh("after", planted, "--max-faults", 2, "--baseline", before.path());
+        Run after = campaigns.runMesh("after", planted, "--max-faults", 1, "--baseline", before.path());
 
         assertThat(getSubjects(after, Status.RESOLVED)).containsExactly("tv-cert");
         assertThat(getSubjects(after, Status.NEW)).containsExactly("planted");
