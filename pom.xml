@@ -224,6 +224,10 @@
         <configuration>
           <forkCount>0.5C</forkCount>
           <argLine>-Xmx3g</argLine>
+          <systemPropertyVariables>
+            <!-- Simulated workers warn of every injected fault. -->
+            <org.slf4j.simpleLogger.log.org.ldfi.campaign.worker>error</org.slf4j.simpleLogger.log.org.ldfi.campaign.worker>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>
