@@ -77,9 +77,10 @@ public final class BaselineComparison implements Callable<Integer> {
                 printBaseline("random, " + stepSize + " a step", runner, false);
             }
         }
-        BudgetedRunner runner = startRunner(maxExperiments);
-        boolean hasVerdict = new MonotoneLdfi(runner, maxFaults).runSearch();
-        printBaseline("monotone LDFI", runner, hasVerdict);
+        MonotoneLdfi sat4j = new Sat4jLdfi(startRunner(maxExperiments));
+        printBaseline("monotone LDFI, Sat4j", sat4j.runner, sat4j.runSearch(maxFaults));
+        MonotoneLdfi branching = new BranchingLdfi(startRunner(maxExperiments));
+        printBaseline("monotone LDFI, branching", branching.runner, branching.runSearch(maxFaults));
         return 0;
     }
 

@@ -33,6 +33,10 @@ final class BudgetedRunner {
         return failuresBySet.size() < maxExperiments && System.nanoTime() < deadlineNanos;
     }
 
+    long getRemainingMs() {
+        return Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
+    }
+
     CheckedEvidence runSet(FaultSet faults) {
         Experiment experiment = new Experiment(1, request, faults);
         try {
