@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = LdfiCommand.VersionProvider.class,
         usageHelpAutoWidth = true,
         sortOptions = false,
+        abbreviateSynopsis = true,
         subcommands = {
             RunCommand.class,
             ShowCommand.class,

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Runs tonight's campaign and compares it with the last finished one. The exit code is that of `ldfi run`.
+#
+#   nightly.sh RESULTS_DIRECTORY MESH [option of ldfi run]...
+#
+# From cron: 0 22 * * * /opt/ldfi/examples/ci/nightly.sh /var/lib/ldfi /etc/ldfi/mesh.yaml --max-duration 8h
+set -euo pipefail
+
+results_directory=$1
+shift
+output_directory=$results_directory/$(date -u +%Y-%m-%dT%H%M%S.%NZ)
+latest_link=$results_directory/latest
+
+options=(--output "$output_directory")
+if [[ -e $latest_link ]]; then options+=(--baseline "$(readlink -f "$latest_link")"); fi
+
+exit_code=0
+ldfi run "$@" "${options[@]}" || exit_code=$?
+if [[ -f $output_directory/result.json ]]; then ln -sfn "${output_directory##*/}" "$latest_link"; fi
+exit "$exit_code"
