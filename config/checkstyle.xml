@@ -30,7 +30,7 @@
     <module name="RecordComponentName"/>
     <module name="MethodName">
       <property name="id" value="VerbFirst"/>
-      <property name="format" value="^(${methodPrefixes})([A-Z0-9][a-zA-Z0-9]*)?$"/>
+      <property name="format" value="^(${methodPrefixes})((e?s)?[A-Z0-9][a-zA-Z0-9]*)?$"/>
       <message key="name.invalidPattern"
                value="Method name ''{0}'' must start with a verb from config/checkstyle.properties."/>
     </module>

@@ -5,9 +5,10 @@ import static org.ldfi.report.text.Formats.sanitizeText;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.ldfi.model.Fault;
+import org.apache.commons.text.WordUtils;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.story.CauseSentence;
@@ -17,6 +18,8 @@ import org.ldfi.report.text.ResultText;
 /** Prints a campaign's result for a person: the findings, then the verdict with its scope, which stays on screen. */
 final class ResultSummary {
     private static final int MAX_LISTED_FINDINGS = 20;
+    private static final int VALUE_WIDTH = 86;
+    private static final String LINE_BREAK = "\n" + " ".repeat(14);
 
     private ResultSummary() {}
 
@@ -28,20 +31,21 @@ final class ResultSummary {
                     + " in result.json and report.html\n");
         }
         out.println(ResultText.describeVerdict(result));
-        printField("scope", ResultText.describeScope(result), out);
-        printField("work", ResultText.describeWork(result), out);
+        printClauses("scope", ResultText.describeScope(result), out);
+        printClauses("work", ResultText.describeWork(result), out);
         printField("relies on", ResultText.describePromises(result), out);
         result.notices().forEach(notice -> printField("notice", notice, out));
     }
 
     private static void printFinding(FindingRecord finding, CampaignResult result, Path directory, PrintWriter out) {
-        out.println(finding.id() + "  " + sanitizeText(CauseSentence.describe(finding)));
-        List<Fault> faults = finding.faults().faults();
-        printField(
+        out.println(finding.id() + "  "
+                + WordUtils.wrap(sanitizeText(CauseSentence.describe(finding)), VALUE_WIDTH, LINE_BREAK, false));
+        printLines(
                 "faults",
-                faults.isEmpty() ? finding.faults().toString() : faults.get(0).getId(),
+                finding.faults().size() == 0
+                        ? List.of(finding.faults().toString())
+                        : finding.faults().getIds(),
                 out);
-        faults.stream().skip(1).forEach(fault -> printField("", fault.getId(), out));
         printField(
                 "affects",
                 String.format(
@@ -61,6 +65,26 @@ final class ResultSummary {
     }
 
     static void printField(String label, String value, PrintWriter out) {
-        out.printf("  %-10s%s%n", label, sanitizeText(value));
+        out.printf("  %-12s%s%n", label, sanitizeText(value));
+    }
+
+    /** Prints a value whose clauses are separated by semicolons, and breaks its lines only between them. */
+    private static void printClauses(String label, String value, PrintWriter out) {
+        List<String> lines = new ArrayList<>();
+        for (String clause : value.split("; ")) {
+            int lastIndex = lines.size() - 1;
+            if (lastIndex >= 0 && lines.get(lastIndex).length() + clause.length() + 2 <= VALUE_WIDTH) {
+                lines.set(lastIndex, lines.get(lastIndex) + "; " + clause);
+            } else {
+                lines.add(clause);
+            }
+        }
+        printLines(label, lines, out);
+    }
+
+    private static void printLines(String label, List<String> lines, PrintWriter out) {
+        for (int index = 0; index < lines.size(); index++) {
+            printField(index == 0 ? label : "", lines.get(index), out);
+        }
     }
 }

@@ -20,13 +20,10 @@ public final class ResultText {
                 completeUpTo == null ? "no size is complete" : "complete up to " + formatCount(completeUpTo, "fault");
         return switch (result.verdict()) {
             case NO_BUG -> "PASS: no bug up to " + formatCount(result.maxFaults(), "fault");
-            case BUGS_FOUND, INCOMPLETE ->
-                completeUpTo != null
-                                && completeUpTo == result.maxFaults()
-                                && !result.findings().isEmpty()
-                        ? "BUGS FOUND: " + findings + ", " + completeness
-                        : "INCOMPLETE (" + StoreJson.toLabel(result.stopReason()) + "): " + findings + ", "
-                                + completeness + " of the " + result.maxFaults() + " requested";
+            case BUGS_FOUND -> "BUGS FOUND: " + findings + ", " + completeness;
+            case INCOMPLETE ->
+                "INCOMPLETE (" + StoreJson.toLabel(result.stopReason()) + "): " + findings + ", " + completeness
+                        + " of the " + result.maxFaults() + " requested";
         };
     }
 
