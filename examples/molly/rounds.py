@@ -123,8 +123,9 @@ class Run:
             "deadline", f"({name}-{round_number})", start_ms, stage=round_number - 1, timeout_ms=0
         )
         deadline.result = "timeout"
-        turn = deadline.add_child("rpc", f"{name}.round@{round_number}", start_ms, timeout_ms=TURN_TIMEOUT_MS, input=name)
-        handler = self.deliver_request(turn, turn.name, name)
+        path = f"{name}.round@{round_number}"
+        turn = deadline.add_child("rpc", path, start_ms, timeout_ms=TURN_TIMEOUT_MS, input=name)
+        handler = self.deliver_request(turn, path, name)
         if handler is None:
             return False
         for rule_name, rule in self.protocol.rules[name].items():

@@ -14,6 +14,7 @@ from ldfi_target import Experiment, Span, serve_experiments
 LATENCY_MS = 1
 TIMEOUT_MS = 50
 ATTEMPT_COUNT = 3
+MEMBER_TIERS = ("silver", "gold")
 FAILURES = ("timeout", "unavailable")
 
 
@@ -32,8 +33,8 @@ class Checkout:
             return root.set_result("the stock was not reserved", last.end_ms)
 
         # The request is read only through attribute_test spans, so that ldfi can merge equivalent requests.
-        is_member = self.experiment.request.get("tier") in ("silver", "gold")
-        test = root.add_child("attribute_test", "is-member", last.end_ms, stage=1, key="tier", values=["silver", "gold"])
+        is_member = self.experiment.request.get("tier") in MEMBER_TIERS
+        test = root.add_child("attribute_test", "is-member", last.end_ms, stage=1, key="tier", values=MEMBER_TIERS)
         test.result = "true" if is_member else "false"
         stage = 2
         if is_member:

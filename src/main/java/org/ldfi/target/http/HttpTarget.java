@@ -92,7 +92,8 @@ record HttpTarget(ServicesFile file, SharedSystem system) implements Target {
         String path = observation.record().getAmbiguousPath();
         return path == null
                 ? null
-                : "concurrent calls with different content share the name of " + path
-                        + ", so their numbers depend on a race; set name_by_body or narrow the routes of that service";
+                : "concurrent calls that differ in content or instance share the name of " + path
+                        + ", so their numbers depend on a race; set name_by_body, narrow the routes,"
+                        + " or list the instances as separate services";
     }
 }

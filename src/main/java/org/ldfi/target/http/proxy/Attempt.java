@@ -139,12 +139,12 @@ final class Attempt {
         return !path.isEmpty() && getResult().equals(Results.TIMEOUT) && !containsDrop();
     }
 
-    /** Returns whether {@code later} has this attempt's name, arrived while it was served, and asked for something else. */
+    /** Returns whether {@code later} has this attempt's name, arrived while it was served, and differs in content or instance. */
     boolean isAmbiguousWith(Attempt later) {
         return later.callName.equals(callName)
                 && arrivalSequence < later.arrivalSequence
                 && later.arrivalSequence < responseSequence
-                && later.requestChecksum.getValue() != requestChecksum.getValue();
+                && (later.requestChecksum.getValue() != requestChecksum.getValue() || !later.instance.equals(instance));
     }
 
     private boolean containsDrop() {
