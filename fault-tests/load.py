@@ -1,0 +1,193 @@
+#!/usr/bin/env python3
+"""Runs campaigns and status polls against a cluster through the ldfi command, and records every call."""
+
+import argparse
+import gzip
+import json
+import random
+import shutil
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from history import CLIENT_HISTORY, CLUSTER_FILE, EXPORT_DIRECTORY, Json, Operation, Recorder, get_time_ms
+from tls_probe import probe_ports
+from workloads import SUBMITTER_WORKLOADS, WORKLOADS
+
+COMMAND_TIMEOUT_S = 180
+DRAIN_TIMEOUT_S = 900
+POLL_INTERVAL_S = 0.5
+CLUSTER_STATUS_INTERVAL_S = 10
+RETRY_INTERVAL_S = 1
+
+
+class Load:
+    """The clients of one run. Each method that starts a client returns at once."""
+
+    def __init__(self, program: Path, cluster_directory: Path, run_directory: Path, seed: int) -> None:
+        self.recorder = Recorder(run_directory / CLIENT_HISTORY)
+        self._program = str(program)
+        self._cluster = ("--cluster", str(cluster_directory))
+        self._export_directory = run_directory / EXPORT_DIRECTORY
+        self._seed = seed
+        self._stop_submitting = threading.Event()
+        self._stop_all = threading.Event()
+        self._submitters: list[threading.Thread] = []
+        self._pollers: list[threading.Thread] = []
+        self._probe_count = 0
+        self._replayed_findings: set[str] = set()
+        self._export_directory.mkdir(parents=True)
+        shutil.copy(cluster_directory / CLUSTER_FILE, run_directory)
+
+    def start_clients(self, submitter_count: int) -> None:
+        self._submitters += [start_thread(partial(self._submit_campaigns, index)) for index in range(submitter_count)]
+        self._pollers += [
+            start_thread(partial(self._poll, self.read_status, POLL_INTERVAL_S)),
+            start_thread(partial(self._poll, self._read_cluster_status, CLUSTER_STATUS_INTERVAL_S)),
+        ]
+
+    def start_probe(self) -> threading.Event:
+        """Starts a campaign that needs a few experiments only. The event is set once the submission is acknowledged."""
+        self._probe_count += 1
+        submitted = threading.Event()
+        key = f"probe-{self._probe_count}"
+        self._submitters.append(start_thread(partial(self._run_campaign, key, "probe", submitted)))
+        return submitted
+
+    def start_status_read(self, host: str, command_prefix: Sequence[str]) -> None:
+        self._pollers.append(start_thread(partial(self.read_status, host, command_prefix)))
+
+    def drain_campaigns(self) -> None:
+        """Waits for every submitted campaign to end and be exported, then records the final status."""
+        self._stop_submitting.set()
+        start_ms, deadline = get_time_ms(), time.monotonic() + DRAIN_TIMEOUT_S
+        for thread in self._submitters:
+            thread.join(max(0.0, deadline - time.monotonic()))
+        is_drained = not any(thread.is_alive() for thread in self._submitters)
+        self.read_status()
+        self.recorder.append_record(Operation("drain", start_ms, get_time_ms(), 0 if is_drained else None))
+        self._stop_all.set()
+        for thread in self._pollers:
+            thread.join()
+
+    def read_status(self, host: str | None = None, command_prefix: Sequence[str] = ()) -> Operation:
+        return self._call("status", [*self._cluster, "--json"], {}, json.loads, host, command_prefix)
+
+    def _read_cluster_status(self) -> Operation:
+        return self._call("cluster status", [*self._cluster, "--json"], {}, json.loads)
+
+    def _poll(self, read: Callable[[], Operation], interval_s: float) -> None:
+        while not self._stop_all.wait(interval_s):
+            read()
+
+    def _submit_campaigns(self, submitter_index: int) -> None:
+        generator = random.Random(f"{self._seed}:{submitter_index}")
+        workload_names = SUBMITTER_WORKLOADS[submitter_index % len(SUBMITTER_WORKLOADS)]
+        campaign_count = 0
+        while not self._stop_submitting.is_set():
+            campaign_count += 1
+            self._run_campaign(f"load-{submitter_index}-{campaign_count}", generator.choice(workload_names))
+
+    def _run_campaign(self, key: str, workload_name: str, submitted: threading.Event | None = None) -> None:
+        parameters = {"key": key, "workload": workload_name}
+        arguments = [*WORKLOADS[workload_name].get_arguments(), *self._cluster, "--key", key]
+        while (submission := self._call("submit", arguments, parameters, int)).exit_code != 0:
+            if self._stop_all.wait(RETRY_INTERVAL_S):
+                return
+        if submitted:
+            submitted.set()
+        campaign = [*self._cluster, str(submission.response)]
+        directory = self._export_directory / key
+        while not (directory / "result.json").exists():
+            waited = self._call("wait", campaign, parameters)
+            if waited.exit_code == 2 or self._stop_all.is_set():
+                return
+            if waited.exit_code is not None:
+                self._call("export", [*campaign, "--output", str(directory)], parameters)
+        self._read_export(directory, parameters)
+
+    def _read_export(self, directory: Path, parameters: Json) -> None:
+        """Replays the findings, then keeps only result.json and the output of `fault-sets` and `experiments`."""
+        for finding in json.loads((directory / "result.json").read_bytes())["findings"]:
+            identity = get_replay_identity(parameters["workload"], finding)
+            if identity not in self._replayed_findings:
+                self._replayed_findings.add(identity)
+                self._call("replay", [str(directory), finding["id"]], {**parameters, "identity": identity})
+        outputs = {}
+        for command, file_name in (("fault-sets", "fault-sets.txt.gz"), ("experiments", "experiments.jsonl.gz")):
+            operation = self._execute(command, [str(directory)], str.encode)
+            outputs[file_name] = operation.response if operation.exit_code == 0 else b""
+            self.recorder.append_record(replace(operation, parameters=parameters, response=None))
+        for path in directory.iterdir():
+            if path.name != "result.json":
+                path.unlink()
+        for file_name, output in outputs.items():
+            (directory / file_name).write_bytes(gzip.compress(output))
+
+    def _call(
+        self,
+        command: str,
+        arguments: list[str],
+        parameters: Json,
+        parse: Callable[[str], Any] = lambda output: None,
+        host: str | None = None,
+        command_prefix: Sequence[str] = (),
+    ) -> Operation:
+        operation = replace(self._execute(command, arguments, parse, command_prefix), parameters=parameters, host=host)
+        self.recorder.append_record(operation)
+        return operation
+
+    def _execute(
+        self, command: str, arguments: list[str], parse: Callable[[str], Any], command_prefix: Sequence[str] = ()
+    ) -> Operation:
+        """The response is the parsed output after exit code 0, and otherwise the end of standard error."""
+        start_ms = get_time_ms()
+        command_line = [*command_prefix, self._program, *command.split(), *arguments]
+        try:
+            process = subprocess.run(command_line, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            return Operation(command, start_ms, get_time_ms(), None)
+        end_ms = get_time_ms() + 1
+        response = parse(process.stdout) if process.returncode == 0 else process.stderr[-2000:]
+        return Operation(command, start_ms, end_ms, process.returncode, response=response)
+
+
+def get_replay_identity(workload_name: str, finding: Json) -> str:
+    """Findings with one identity are the same experiment with the same expected failure, so one replay covers them."""
+    keys = ("id", "kind", "reason", "seed", "request", "faults", "evidence_digest")
+    return json.dumps([WORKLOADS[workload_name].mesh, *(finding[key] for key in keys)], sort_keys=True)
+
+
+def start_thread(function: Callable[[], object]) -> threading.Thread:
+    thread = threading.Thread(target=function, daemon=True)
+    thread.start()
+    return thread
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", type=Path, required=True, help="the ldfi launcher")
+    parser.add_argument("--cluster", type=Path, required=True, help="the directory of a running cluster")
+    parser.add_argument("--output", type=Path, required=True, help="a new run directory")
+    parser.add_argument("--duration", type=float, required=True, help="seconds after which no campaign is submitted")
+    parser.add_argument("--submitters", type=int, default=6, help="campaigns at once, without the probes")
+    parser.add_argument("--probe-interval", type=float, default=6, help="seconds between two probe campaigns")
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    load = Load(options.program, options.cluster, options.output, options.seed)
+    probe_ports(options.program, options.cluster, [], load.recorder)
+    load.start_clients(options.submitters)
+    deadline = time.monotonic() + options.duration
+    while time.monotonic() < deadline:
+        load.start_probe().wait(COMMAND_TIMEOUT_S)
+        time.sleep(options.probe_interval)
+    load.drain_campaigns()
+
+
+if __name__ == "__main__":
+    main()

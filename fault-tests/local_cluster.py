@@ -1,0 +1,130 @@
+"""A cluster on one machine, with a network namespace for each node. The caller is in private namespaces already."""
+
+import http.client
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from disk import Disk, run_command
+from history import WORKER_HISTORY_DIRECTORY
+from tls_probe import Address, create_context
+
+# A documentation range (RFC 5737). The bridge has no route to any other network.
+SUBNET_PREFIX = "192.0.2."
+METRICS_PORT = 7402
+METRICS_TIMEOUT_S = 5
+WORKER_SLOT_COUNT = 4
+JAVA_OPTIONS = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -XX:ActiveProcessorCount=2 -Xmx1g"
+
+
+class Node:
+    def __init__(self, name: str, host: str, command: list[str], log_path: Path) -> None:
+        self.name = name
+        self.host = host
+        self.command_prefix = ["nsenter", f"--net=/run/netns/{name}"]
+        self._command = self.command_prefix + command
+        self._log_path = log_path
+        self._process: subprocess.Popen[bytes] | None = None
+        run_command("ip", "netns", "add", name)
+        run_command("ip", "link", "add", name, "up", "master", "cluster", "type", "veth", "peer", "eth0", "netns", name)
+        setup = f"link set lo up\nlink set eth0 up\naddress add {host}/24 dev eth0\n"
+        run_command(*self.command_prefix, "ip", "-batch", "-", input_text=setup)
+
+    def start_process(self) -> None:
+        with self._log_path.open("ab") as log:
+            environment = {**os.environ, "LDFI_JAVA_OPTIONS": JAVA_OPTIONS}
+            self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
+
+    def get_exit_code(self) -> int | None:
+        """Returns the exit code of a process that has ended by itself."""
+        return self._process.poll() if self._process else None
+
+    def stop_process(self, signal_number: int = signal.SIGKILL) -> None:
+        if self._process:
+            self._process.send_signal(signal_number)
+            self._process.wait()
+            self._process = None
+
+    def pause_process(self) -> None:
+        if self._process and self._process.poll() is None:
+            self._process.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume_process(self) -> None:
+        if self._process:
+            self._process.send_signal(signal.SIGCONT)
+
+    def add_drop_rule(self, table: str, condition: str) -> None:
+        rules = f"table ip {table} {{ chain input {{ type filter hook input priority 0; {condition} drop; }}; }}\n"
+        run_command(*self.command_prefix, "nft", "-f", "-", input_text=rules)
+
+    def delete_drop_rule(self, table: str) -> None:
+        run_command(*self.command_prefix, "nft", "delete", "table", "ip", table)
+
+    def list_listening_addresses(self) -> list[Address]:
+        lines = run_command(*self.command_prefix, "ss", "--listening", "--tcp", "--numeric", "--no-header").splitlines()
+        return [(self.host, int(line.split()[3].rpartition(":")[2])) for line in lines]
+
+
+class LocalCluster:
+    def __init__(
+        self, program: Path, run_directory: Path, coordinator_count: int, worker_count: int, snapshot_threshold: int
+    ) -> None:
+        # The disk images and the private keys are in a tmpfs, which ends with the mount namespace.
+        state_directory = run_directory / "state"
+        for directory in (state_directory, Path("/run/netns")):
+            directory.mkdir(exist_ok=True)
+            run_command("mount", "-t", "tmpfs", "tmpfs", directory)
+        for name in ("logs", WORKER_HISTORY_DIRECTORY):
+            (run_directory / name).mkdir()
+        setup = f"link set lo up\nlink add cluster up type bridge\naddress add {SUBNET_PREFIX}254/24 dev cluster\n"
+        run_command("ip", "-batch", "-", input_text=setup)
+        self.directory = state_directory / "cluster"
+        self.disks: dict[Node, Disk] = {}
+        self.workers: list[Node] = []
+
+        def create_node(role: str, name: str, host: str, *options: object) -> Node:
+            command = [program, role, "--dir", self.directory, "--name", name, *options]
+            return Node(name, host, [str(argument) for argument in command], run_directory / "logs" / f"{name}.log")
+
+        for index in range(coordinator_count):
+            name, host = f"coordinator-{index}", f"{SUBNET_PREFIX}{1 + index}"
+            disk = Disk(state_directory / name)
+            self.disks[create_node("coordinator", name, host, "--data-dir", disk.data_directory)] = disk
+        for index in range(worker_count):
+            name, host = f"worker-{index}", f"{SUBNET_PREFIX}{10 + index}"
+            history_path = run_directory / WORKER_HISTORY_DIRECTORY / f"{name}.jsonl"
+            options = ("--history", history_path, "--metrics-port", METRICS_PORT, "--bind", host)
+            self.workers.append(create_node("worker", name, host, *options))
+        self.coordinators = list(self.disks)
+        self.nodes = self.coordinators + self.workers
+        hosts = ",".join(node.host for node in self.coordinators)
+        run_command(
+            *(program, "cluster", "init", "--dir", self.directory),
+            *("--coordinators", coordinator_count, "--hosts", hosts),
+            *("--workers", worker_count, "--slots", WORKER_SLOT_COUNT, "--snapshot-threshold", snapshot_threshold),
+        )
+        self._tls_context = create_context(self.directory, self.directory / "tls" / "client.crt")
+
+    def read_metrics(self, coordinator: Node) -> dict[str, float]:
+        """Returns no metrics if the coordinator does not answer."""
+        connection = http.client.HTTPSConnection(
+            coordinator.host, METRICS_PORT, timeout=METRICS_TIMEOUT_S, context=self._tls_context
+        )
+        try:
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines()
+        except (OSError, http.client.HTTPException):
+            return {}
+        finally:
+            connection.close()
+        samples = [line.rsplit(" ", 1) for line in lines if line.startswith("ldfi_")]
+        return {name: float(value) for name, value in samples}
+
+    def find_healthy_leader(self) -> Node | None:
+        """Returns the leader if every coordinator is active and the cluster is not degraded."""
+        metrics = {node: self.read_metrics(node) for node in self.coordinators}
+        if not all(values.get("ldfi_coordinator_active") == 1 for values in metrics.values()):
+            return None
+        return next((node for node, values in metrics.items() if values.get("ldfi_cluster_degraded") == 0), None)

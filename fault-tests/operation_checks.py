@@ -1,0 +1,64 @@
+"""The cluster recovers by itself, commands end as documented, and every port needs a valid certificate."""
+
+from collections.abc import Iterator
+
+from run_record import RunRecord
+from topology import NODE_DOWN_KINDS, OTHER_KINDS, PARTITION_KINDS
+
+# Exit code 3 includes an unavailable cluster. None is the harness's own timeout, which only `wait` may reach.
+ALLOWED_EXIT_CODES: dict[str, set[int | None]] = {
+    "submit": {0, 3},
+    "status": {0, 3},
+    "cluster status": {0},
+    "wait": {0, 1, 3, None},
+    "export": {0, 1, 3},
+    "fault-sets": {0},
+    "experiments": {0},
+    "node exit": set(),
+}
+ACCEPTED_ROLES = {
+    "port": {"client", "worker", "coordinator"},
+    "raft_port": {"coordinator"},
+    "metrics_port": {"client", "worker", "coordinator"},
+}
+
+
+def check_cluster_recovers(run: RunRecord) -> Iterator[str]:
+    for operation in run.list_operations("recover"):
+        if operation.exit_code != 0:
+            yield f"the cluster did not become healthy: {operation}"
+    if not run.list_answered_operations("drain"):
+        yield "the campaigns did not end after the last fault"
+    yield from (f"{campaign} was not exported" for campaign in run.campaigns if campaign.export is None)
+
+
+def check_exit_codes(run: RunRecord) -> Iterator[str]:
+    for operation in run.operations:
+        if operation.name in ALLOWED_EXIT_CODES and operation.exit_code not in ALLOWED_EXIT_CODES[operation.name]:
+            yield f"unexpected exit code: {operation}"
+
+
+def check_target_is_seen_as_deterministic(run: RunRecord) -> Iterator[str]:
+    yield from (f"unexpected {report}" for report in run.reports if report.disposition in ("conflict", "wrong-version"))
+
+
+def check_ports_need_a_valid_certificate(run: RunRecord) -> Iterator[str]:
+    for connection in run.list_operations("connect"):
+        parameters = connection.parameters
+        if connection.response != (parameters["credentials"] in ACCEPTED_ROLES[parameters["port_key"]]):
+            yield f"{parameters} was {'served' if connection.response else 'refused'}"
+
+
+def check_history_is_not_vacuous(run: RunRecord) -> Iterator[str]:
+    """The other checks pass on an empty history, and ignore a fault of an unknown kind."""
+    for name, records in (
+        ("fault", run.faults),
+        ("acknowledged result", [report for report in run.reports if report.disposition == "counted"]),
+        ("exported campaign", [campaign for campaign in run.campaigns if campaign.export]),
+        ("answered status", run.list_answered_operations("status")),
+        ("port probe", run.list_operations("connect")),
+    ):
+        if not records:
+            yield f"the history has no {name}"
+    known_kinds = NODE_DOWN_KINDS | PARTITION_KINDS | OTHER_KINDS
+    yield from (f"unknown kind: {fault}" for fault in run.faults if fault.kind not in known_kinds)

@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""Runs a cluster on this machine under load and faults, then judges the history. Needs root."""
+
+import argparse
+import os
+import random
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import judge
+from history import FAULT_LOG, Operation, Recorder, get_time_ms
+from injector import Injector
+from load import Load
+from local_cluster import LocalCluster, Node
+from scenarios import ALL_SCENARIOS, QUICK_SCENARIOS, Context, Scenario
+from tls_probe import probe_ports
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+RECOVERY_TIMEOUT_S = 180
+UNSHARE_COMMAND = ["unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"]
+NAMESPACE_VARIABLE = "LDFI_FAULT_TEST_IN_NAMESPACES"
+SCENARIOS_BY_NAME = {scenario.__name__: scenario for scenario in ALL_SCENARIOS}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output", type=Path, required=True, help="a new run directory")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--coordinators", type=int, choices=(3, 5, 7), default=3)
+    parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--snapshot-threshold", type=int, default=65536, metavar="BYTES")
+    parser.add_argument("--jar", type=Path, help="default: target/ldfi.jar, built if it is stale")
+    selection = parser.add_mutually_exclusive_group()
+    selection.add_argument("--quick", action="store_true", help="run one scenario for each kind of fault")
+    selection.add_argument(
+        "--scenario", action="append", choices=SCENARIOS_BY_NAME, metavar="NAME", help="repeatable; default: all"
+    )
+    return parser.parse_args()
+
+
+def install_program(jar: Path | None, directory: Path) -> Path:
+    """Copies the jar and its launcher, so that a rebuild during the run changes nothing."""
+    shutil.copytree(REPOSITORY / "packaging" / "bin", directory / "bin")
+    (directory / "lib").mkdir()
+    shutil.copy(jar or REPOSITORY / "target" / "ldfi.jar", directory / "lib" / "ldfi.jar")
+    return directory / "bin" / "ldfi"
+
+
+def wait_until_healthy(cluster: LocalCluster, recorder: Recorder, scenario_name: str) -> Node | None:
+    """Returns the leader, or None after RECOVERY_TIMEOUT_S. Records and restarts the nodes that exit by themselves."""
+    start_ms, deadline = get_time_ms(), time.monotonic() + RECOVERY_TIMEOUT_S
+    leader = None
+    while leader is None and time.monotonic() < deadline:
+        time.sleep(0.5)
+        for node in cluster.nodes:
+            if (exit_code := node.get_exit_code()) is not None:
+                recorder.append_record(Operation("node exit", start_ms, get_time_ms(), exit_code, {"node": node.name}))
+                node.start_process()
+        leader = cluster.find_healthy_leader()
+    parameters = {"scenario": scenario_name}
+    recorder.append_record(Operation("recover", start_ms, get_time_ms(), 0 if leader else None, parameters))
+    return leader
+
+
+def run_scenarios(options: argparse.Namespace, program: Path, scenarios: list[Scenario]) -> None:
+    cluster = LocalCluster(program, options.output, options.coordinators, options.workers, options.snapshot_threshold)
+    (options.output / FAULT_LOG).touch()
+    injector = Injector(cluster, Recorder(options.output / FAULT_LOG))
+    load = Load(program, cluster.directory, options.output, options.seed)
+    for node in cluster.nodes:
+        node.start_process()
+    if wait_until_healthy(cluster, load.recorder, "start"):
+        listening = [address for node in cluster.nodes for address in node.list_listening_addresses()]
+        load.start_clients(submitter_count=3)
+        probe_ports(program, cluster.directory, listening, load.recorder)
+        previous_name = "start"
+        for index, scenario in enumerate(scenarios):
+            generator = random.Random(f"{options.seed}:{index}")
+            # A healthy period, in which withheld verdicts are issued and new campaigns start.
+            if wait_until_healthy(cluster, load.recorder, previous_name) is None:
+                break
+            time.sleep(generator.uniform(1, 5))
+            leader = cluster.find_healthy_leader() or wait_until_healthy(cluster, load.recorder, "no fault")
+            if leader is None:
+                break
+            previous_name = scenario.__name__
+            print(f"{time.strftime('%T')} {index + 1}/{len(scenarios)} {previous_name}", flush=True)
+            scenario(Context(cluster, injector, load, generator, leader))
+        else:
+            if wait_until_healthy(cluster, load.recorder, previous_name):
+                load.drain_campaigns()
+    for node in cluster.nodes:
+        node.stop_process()
+
+
+def main() -> int:
+    options = parse_options()
+    if os.geteuid() != 0:
+        print("fault tests skipped: network namespaces and loop devices need root")
+        return 0
+    if os.environ.get(NAMESPACE_VARIABLE) is None:
+        if options.jar is None:
+            subprocess.run([REPOSITORY / "ldfi", "--version"], check=True, stdout=subprocess.DEVNULL)
+        os.environ[NAMESPACE_VARIABLE] = "1"
+        # Every process, mount and network device of the run ends with the first process of the new namespaces.
+        os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, *sys.argv])
+    options.output = options.output.resolve()
+    options.output.mkdir(parents=True)
+    program = install_program(options.jar, options.output / "program")
+    if options.scenario:
+        scenarios = [SCENARIOS_BY_NAME[name] for name in options.scenario]
+    else:
+        scenarios = list(QUICK_SCENARIOS if options.quick else ALL_SCENARIOS)
+        random.Random(options.seed).shuffle(scenarios)
+    run_scenarios(options, program, scenarios)
+    return judge.judge_directory(options.output)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

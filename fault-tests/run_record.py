@@ -1,0 +1,166 @@
+"""A run directory, loaded for the judge."""
+
+import gzip
+import json
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import history
+from history import Fault, Json, Operation, read_json_lines
+from workloads import WORKLOADS, FaultSet, Workload
+
+SAVED_DISPOSITIONS = ("counted", "duplicate")
+
+
+class Experiment(NamedTuple):
+    seed: int
+    request: tuple[tuple[str, str], ...]
+    faults: FaultSet
+
+
+class Judgement(NamedTuple):
+    outcome: str
+    reason: str
+    evidence_digest: str
+
+
+@dataclass(frozen=True)
+class Report:
+    """One attempt of a worker to report a task's result. experiment is None for a solver job."""
+
+    worker: str
+    campaign_id: int
+    task_id: int
+    purpose: str | None
+    experiment: Experiment | None
+    judgement: Judgement | None
+    sent_ms: int
+    acknowledged_ms: int | None = None
+    disposition: str | None = None
+
+
+@dataclass(frozen=True)
+class Export:
+    result: Json
+    fault_sets: list[FaultSet]
+    experiments: list[tuple[Experiment, Judgement]]
+
+
+@dataclass(frozen=True)
+class Campaign:
+    """An acknowledged submission. start_ms is the start of the first attempt to submit its key."""
+
+    campaign_id: int
+    key: str
+    workload_name: str
+    start_ms: int
+    acknowledged_ms: int
+    export: Export | None
+
+    @property
+    def workload(self) -> Workload:
+        return WORKLOADS[self.workload_name]
+
+    def __str__(self) -> str:
+        return f"campaign {self.campaign_id} ({self.key}, {self.workload_name})"
+
+
+@dataclass(frozen=True)
+class RunRecord:
+    coordinators: list[str]
+    worker_count: int
+    min_workers: int
+    faults: list[Fault]
+    operations: list[Operation]
+    reports: list[Report]
+    campaigns: list[Campaign]
+
+    def list_operations(self, name: str) -> list[Operation]:
+        return [operation for operation in self.operations if operation.name == name]
+
+    def list_answered_operations(self, name: str) -> list[Operation]:
+        return [operation for operation in self.list_operations(name) if operation.exit_code == 0]
+
+    def list_reports(self, campaign: Campaign) -> list[Report]:
+        return self._reports_by_campaign_id[campaign.campaign_id]
+
+    def select_timed_reports(self, reports: list[Report]) -> list[Report]:
+        """Omits the reports of workers whose clock was ever skewed, since their times cannot be compared."""
+        skewed_nodes = {node for fault in self.faults if fault.kind == "clock-skew" for node in fault.nodes}
+        return [report for report in reports if report.worker not in skewed_nodes]
+
+    @cached_property
+    def _reports_by_campaign_id(self) -> dict[int, list[Report]]:
+        reports_by_campaign_id = defaultdict(list)
+        for report in self.reports:
+            reports_by_campaign_id[report.campaign_id].append(report)
+        return reports_by_campaign_id
+
+
+def parse_experiment(record: Json) -> Experiment:
+    return Experiment(record["seed"], tuple(sorted(record["request"].items())), tuple(sorted(record["faults"])))
+
+
+def parse_judgement(record: Json, outcome_key: str = "outcome") -> Judgement:
+    return Judgement(record[outcome_key], record["reason"], record["evidence_digest"])
+
+
+def read_reports(path: Path) -> list[Report]:
+    reports: dict[tuple[str, int, int, int], Report] = {}
+    for record in read_json_lines(path):
+        key = (record["incarnation"], record["request_id"], record["campaign_id"], record["task_id"])
+        is_acknowledgement = record["event"] == "acknowledged"
+        if is_acknowledgement and key in reports and reports[key].disposition == "counted":
+            # A batch that holds two results of one task must not hide a second `counted` from the judge.
+            reports[(record["incarnation"], -len(reports), *key[2:])] = reports[key]
+        reports[key] = Report(
+            worker=record["worker"],
+            campaign_id=record["campaign_id"],
+            task_id=record["task_id"],
+            purpose=record.get("purpose"),
+            experiment=parse_experiment(record) if record["kind"] == "experiment" else None,
+            judgement=parse_judgement(record) if "outcome" in record else None,
+            sent_ms=reports[key].sent_ms if is_acknowledgement else record["time_ms"],
+            acknowledged_ms=record["time_ms"] + 1 if is_acknowledgement else None,
+            disposition=record.get("disposition"),
+        )
+    return list(reports.values())
+
+
+def read_export(directory: Path) -> Export | None:
+    if not (directory / "experiments.jsonl.gz").exists():
+        return None
+    lines = gzip.decompress((directory / "fault-sets.txt.gz").read_bytes()).decode().splitlines()
+    records = read_json_lines(directory / "experiments.jsonl.gz")
+    return Export(
+        json.loads((directory / "result.json").read_bytes()),
+        [tuple(line.split()) for line in lines],
+        [(parse_experiment(record), parse_judgement(record)) for record in records],
+    )
+
+
+def read_run(directory: Path) -> RunRecord:
+    cluster = json.loads((directory / history.CLUSTER_FILE).read_bytes())
+    operations = [Operation(**record) for record in read_json_lines(directory / history.CLIENT_HISTORY)]
+    campaigns = []
+    first_attempt_ms: dict[str, int] = {}
+    for operation in operations:
+        if operation.name == "submit":
+            key, workload_name = operation.parameters["key"], operation.parameters["workload"]
+            start_ms = first_attempt_ms.setdefault(key, operation.start_ms)
+            if operation.exit_code == 0:
+                export = read_export(directory / history.EXPORT_DIRECTORY / key)
+                campaigns.append(Campaign(operation.response, key, workload_name, start_ms, operation.end_ms, export))
+    worker_paths = sorted((directory / history.WORKER_HISTORY_DIRECTORY).iterdir())
+    return RunRecord(
+        coordinators=[node["name"] for node in cluster["coordinators"]],
+        worker_count=cluster["worker_count"],
+        min_workers=cluster["min_workers"],
+        faults=[Fault(**record) for record in read_json_lines(directory / history.FAULT_LOG)],
+        operations=operations,
+        reports=[report for path in worker_paths for report in read_reports(path)],
+        campaigns=campaigns,
+    )
