@@ -19,7 +19,7 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("org.ldfi");
     private static final String[] ALL_LAYERS =
-            toPackages("model mesh oracle lineage solver campaign target cluster report cli");
+            toPackages("model mesh oracle lineage solver campaign files target cluster report cli");
     private static final String[] PURE_LAYERS = toPackages("model mesh oracle lineage solver campaign");
 
     /** A layer may use the layers that it names and, through them, the layers that those use. */
@@ -31,9 +31,10 @@ class ArchitectureTest {
         "lineage, model",
         "solver, model lineage",
         "campaign, model lineage solver",
-        "target, model mesh",
-        "cluster, model lineage solver campaign mesh target",
-        "report, model lineage solver campaign",
+        "files, model",
+        "target, model mesh files",
+        "cluster, model lineage solver campaign mesh files target",
+        "report, model lineage solver campaign files",
     })
     void dependenciesPointOneWay(String layer, String allowedLayers) {
         List<String> allowed = List.of(toPackages(layer + " " + allowedLayers));

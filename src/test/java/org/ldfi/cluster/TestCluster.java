@@ -17,10 +17,10 @@ import org.ldfi.cli.Main;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.PidFile;
-import org.ldfi.cluster.config.SyncedFiles;
 import org.ldfi.cluster.launch.ClusterInspector;
 import org.ldfi.cluster.launch.ClusterReport;
 import org.ldfi.cluster.tls.Role;
+import org.ldfi.files.SyncedFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 

@@ -7,6 +7,7 @@ import java.util.List;
 import org.ldfi.cluster.tls.CertificateAuthority;
 import org.ldfi.cluster.tls.Credentials;
 import org.ldfi.cluster.tls.Role;
+import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 
 /** The layout of a cluster directory. A node's data directory holds nothing that is needed to start that node. */

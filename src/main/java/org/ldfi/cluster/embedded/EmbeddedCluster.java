@@ -15,6 +15,7 @@ import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.scheduler.Coordinator;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.worker.WorkerOptions;
+import org.ldfi.files.DirectoryLock;
 import org.ldfi.model.InputException;
 
 /**

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterConfig;
-import org.ldfi.cluster.config.SyncedFiles;
 import org.ldfi.cluster.proto.Epoch;
 import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.LogPosition;
@@ -24,6 +23,7 @@ import org.ldfi.cluster.raft.LogDownload;
 import org.ldfi.cluster.store.DamagedLogException;
 import org.ldfi.cluster.store.LogPositions;
 import org.ldfi.cluster.store.LogStore;
+import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 
 /** Writes and restores backup files: a header line, then one snapshot as length-delimited {@link LogPart}s. */

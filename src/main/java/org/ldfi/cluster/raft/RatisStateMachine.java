@@ -27,9 +27,9 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.LogStateMachine;
-import org.ldfi.cluster.config.SyncedFiles;
 import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.store.LogPositions;
+import org.ldfi.files.SyncedFiles;
 
 /** Passes the entries, snapshots and leadership changes of Ratis to a {@link LogStateMachine}. */
 final class RatisStateMachine extends BaseStateMachine {

@@ -13,12 +13,12 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.ldfi.cluster.config.ClusterConfig;
-import org.ldfi.cluster.config.SyncedFiles;
-import org.ldfi.cluster.embedded.DirectoryLock;
 import org.ldfi.cluster.proto.Epoch;
 import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.proto.StoreHeader;
+import org.ldfi.files.DirectoryLock;
+import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 
 /**

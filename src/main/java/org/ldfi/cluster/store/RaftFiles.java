@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
-import org.ldfi.cluster.config.SyncedFiles;
+import org.ldfi.files.SyncedFiles;
 
 /** The storage directory of one Ratis group. */
 record RaftFiles(Path root) {

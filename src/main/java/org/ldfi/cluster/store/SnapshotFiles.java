@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
-import org.ldfi.cluster.config.SyncedFiles;
 import org.ldfi.cluster.proto.LogPosition;
+import org.ldfi.files.SyncedFiles;
 
 /** The snapshots in {@code directory}, each with the MD5 file that Ratis expects. */
 public record SnapshotFiles(Path directory) {

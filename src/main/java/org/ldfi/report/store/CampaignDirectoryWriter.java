@@ -3,29 +3,31 @@ package org.ldfi.report.store;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.ldfi.files.DirectoryLock;
+import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.FailingSet;
 
 /** Exclusive write access to a campaign's output directory, until it is closed or the process ends. */
 public final class CampaignDirectoryWriter implements AutoCloseable {
-    private static final String LOCK_FILE = ".ldfi-lock";
+    /** What a crash before the manifest's rename can leave in a new directory. */
+    private static final Set<String> OWN_FILES =
+            Set.of(DirectoryLock.FILE_NAME, CampaignDirectory.MANIFEST_FILE + SyncedFiles.TEMPORARY_SUFFIX);
 
     private final Path path;
-    private final FileChannel lockChannel;
+    private final DirectoryLock lock;
     private final CampaignManifest manifest;
 
-    private CampaignDirectoryWriter(Path path, FileChannel lockChannel, CampaignManifest manifest) {
+    private CampaignDirectoryWriter(Path path, DirectoryLock lock, CampaignManifest manifest) {
         this.path = path;
-        this.lockChannel = lockChannel;
+        this.lock = lock;
         this.manifest = manifest;
     }
 
@@ -38,18 +40,15 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         try {
             // The first check keeps the lock file out of a directory that is refused; the second one is decisive.
             readCompatibleManifest(path, manifest);
-            Files.createDirectories(path);
-            FileChannel lockChannel =
-                    FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            DirectoryLock lock = DirectoryLock.acquire(path);
             try {
-                acquireLock(path, lockChannel);
                 Optional<CampaignManifest> stored = readCompatibleManifest(path, manifest);
                 if (stored.isEmpty()) {
                     VersionedJson.writeDocument(path.resolve(CampaignDirectory.MANIFEST_FILE), manifest);
                 }
-                return new CampaignDirectoryWriter(path, lockChannel, stored.orElse(manifest));
+                return new CampaignDirectoryWriter(path, lock, stored.orElse(manifest));
             } catch (IOException | RuntimeException e) {
-                lockChannel.close();
+                lock.close();
                 throw e;
             }
         } catch (IOException e) {
@@ -66,16 +65,11 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         return CampaignDirectory.open(path);
     }
 
-    /** Writes the files of a campaign that has ended. A crash leaves either all of them or no {@code result.json}. */
-    public void writeResult(
-            CampaignResult result,
-            Stream<ExperimentRecord> experiments,
-            Stream<FailingSet> failingSets,
-            List<ByteString> lineageDeltas) {
-        writeResult(experiments, failingSets, lineageDeltas, () -> result);
-    }
-
-    /** As the other overload, for a result that is known only after the streams have been consumed. */
+    /**
+     * Writes the files of a campaign that has ended. A crash leaves either all of them or no {@code result.json}.
+     *
+     * @param result is called after the streams have been consumed, so it can report their sizes
+     */
     public void writeResult(
             Stream<ExperimentRecord> experiments,
             Stream<FailingSet> failingSets,
@@ -96,20 +90,9 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     @Override
     public void close() {
         try {
-            lockChannel.close();
+            lock.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private static void acquireLock(Path path, FileChannel lockChannel) throws IOException {
-        String message = path + ": another ldfi command is writing this output directory";
-        try {
-            if (lockChannel.tryLock() == null) {
-                throw new InputException(message);
-            }
-        } catch (OverlappingFileLockException e) {
-            throw new InputException(message, e);
         }
     }
 
@@ -130,7 +113,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
             try (Stream<Path> entries = Files.list(path)) {
                 Optional<String> unrelatedName = entries.map(
                                 entry -> entry.getFileName().toString())
-                        .filter(name -> !name.equals(LOCK_FILE) && !name.endsWith(AtomicFiles.TEMPORARY_SUFFIX))
+                        .filter(name -> !OWN_FILES.contains(name))
                         .findFirst();
                 if (unrelatedName.isPresent()) {
                     throw new InputException(path + ": the directory holds unrelated files, such as "

@@ -139,7 +139,7 @@ class CampaignDirectoryTest {
     @Test
     void secondWriterIsRefused() {
         try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(path, createManifest("identity", "first"))) {
-            assertThatThrownBy(this::writeCampaign).hasMessageContaining("another ldfi command");
+            assertThatThrownBy(this::writeCampaign).hasMessageContaining("in use by another ldfi process");
             assertThat(writer.getDirectory().hasResult()).isFalse();
         }
     }
@@ -172,7 +172,7 @@ class CampaignDirectoryTest {
 
     private CampaignDirectory writeCampaign() {
         try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(path, createManifest("identity", "first"))) {
-            writer.writeResult(RESULT, EXPERIMENTS.stream(), FAILING_SETS.stream(), DELTAS);
+            writer.writeResult(EXPERIMENTS.stream(), FAILING_SETS.stream(), DELTAS, () -> RESULT);
             return writer.getDirectory();
         }
     }

@@ -1,4 +1,4 @@
-package org.ldfi.cluster.config;
+package org.ldfi.files;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** File operations that survive a power loss. */
 public final class SyncedFiles {
+    /** Ends the name of the file that a crash during {@link #write} leaves. */
+    public static final String TEMPORARY_SUFFIX = ".tmp";
+
     private static final int BUFFER_BYTES = 1 << 16;
 
     private SyncedFiles() {}
@@ -24,7 +27,7 @@ public final class SyncedFiles {
 
     /** Replaces {@code file} atomically. After a failure, the previous content remains. */
     public static void write(Path file, ContentWriter writer) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
         try {
             try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile), BUFFER_BYTES)) {
                 writer.write(output);

@@ -1,4 +1,4 @@
-package org.ldfi.cluster.embedded;
+package org.ldfi.files;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,6 +12,8 @@ import org.ldfi.model.InputException;
 
 /** Exclusive use of a directory. The operating system releases it when the process ends in any way. */
 public final class DirectoryLock implements Closeable {
+    public static final String FILE_NAME = "lock";
+
     /** Closing any channel of a file releases this process's lock on it, so a held file is never opened again. */
     private static final Set<Path> HELD_PATHS = ConcurrentHashMap.newKeySet();
 
@@ -25,7 +27,7 @@ public final class DirectoryLock implements Closeable {
 
     /** Creates {@code directory} if needed and locks it, or throws {@link InputException} if it is in use. */
     public static DirectoryLock acquire(Path directory) throws IOException {
-        Path path = Files.createDirectories(directory).toRealPath().resolve("lock");
+        Path path = Files.createDirectories(directory).toRealPath().resolve(FILE_NAME);
         if (HELD_PATHS.add(path)) {
             FileChannel channel = null;
             boolean isLocked = false;
