@@ -17,29 +17,109 @@ record Mutation(String name, String className, String original, String replaceme
     private static final String WHOLE_RUN = "solver.wholerun.WholeRunStrategy";
 
     static final List<Mutation> ALL = List.of(
-            new Mutation("derivation ignores rpc durations", DERIVER, "run.durationMs + 2 * latencyMs > timeoutMs", "false"),
-            new Mutation("derivation times out at a tie", DERIVER, "run.durationMs > deadline.timeoutMs", "run.durationMs >= deadline.timeoutMs"),
-            new Mutation("derivation ignores the order of counter events", "lineage.graph.CounterHistory", "times.getLong(test.atLeast - 1) < timeMs", "true"),
-            new Mutation("a counter test sees simultaneous additions", "lineage.graph.CounterHistory", "times.getLong(test.atLeast - 1) < timeMs", "times.getLong(test.atLeast - 1) <= timeMs"),
-            new Mutation("a cached derivation ignores counters", DERIVER, "run == null || !history.agreesWith(run, startMs)", "run == null"),
-            new Mutation("a hypothesis is guessed instead of run", DERIVER, "successor == null && ended && hypothesis == null", "false"),
-            new Mutation("all siblings are one group", "lineage.graph.ChildSpec", "group == null ? Keys.hashText(name) : ~Keys.hashText(group)", "1"),
-            new Mutation("handlers of one service share a rule", "lineage.graph.RuleScope", "Keys.hashText(rpc.input())", "0"),
-            new Mutation("attribute tests split no class", "lineage.graph.RequestPartition", "test -> test.matches(request)", "test -> true"),
-            new Mutation("incomplete evidence is not a failure", "solver.guarded.FailureGoal", "isMinimal(key.classIndex())", "false"),
-            new Mutation("a set is minimal if one path to it passes", "solver.guarded.FailureGoal", "status -> status != Workspace.Status.PASS", "status -> false"),
+            new Mutation(
+                    "derivation ignores rpc durations", DERIVER, "run.durationMs + 2 * latencyMs > timeoutMs", "false"),
+            new Mutation(
+                    "derivation times out at a tie",
+                    DERIVER,
+                    "run.durationMs > deadline.timeoutMs",
+                    "run.durationMs >= deadline.timeoutMs"),
+            new Mutation(
+                    "derivation ignores the order of counter events",
+                    "lineage.graph.CounterHistory",
+                    "times.getLong(test.atLeast - 1) < timeMs",
+                    "true"),
+            new Mutation(
+                    "a counter test sees simultaneous additions",
+                    "lineage.graph.CounterHistory",
+                    "times.getLong(test.atLeast - 1) < timeMs",
+                    "times.getLong(test.atLeast - 1) <= timeMs"),
+            new Mutation(
+                    "a cached derivation ignores counters",
+                    DERIVER,
+                    "run == null || !history.agreesWith(run, startMs)",
+                    "run == null"),
+            new Mutation(
+                    "a hypothesis is guessed instead of run",
+                    DERIVER,
+                    "successor == null && ended && hypothesis == null",
+                    "false"),
+            new Mutation(
+                    "all siblings are one group",
+                    "lineage.graph.ChildSpec",
+                    "group == null ? Keys.hashText(name) : ~Keys.hashText(group)",
+                    "1"),
+            new Mutation(
+                    "handlers of one service share a rule",
+                    "lineage.graph.RuleScope",
+                    "Keys.hashText(rpc.input())",
+                    "0"),
+            new Mutation(
+                    "attribute tests split no class",
+                    "lineage.graph.RequestPartition",
+                    "test -> test.matches(request)",
+                    "test -> true"),
+            new Mutation(
+                    "incomplete evidence closes a hypothesis",
+                    "solver.guarded.IncompleteRuns",
+                    "Math.max(1, WITNESSES_PER_FAILURE * failureCounts.get(hypothesisKey))",
+                    "failureCounts.get(hypothesisKey) > 0 ? 0 : 1"),
+            new Mutation(
+                    "incomplete evidence is not a failure",
+                    "solver.guarded.FailureGoal",
+                    "isMinimal(key.classIndex())",
+                    "false"),
+            new Mutation(
+                    "a set is minimal if one path to it passes",
+                    "solver.guarded.FailureGoal",
+                    "status -> status != Workspace.Status.PASS",
+                    "status -> false"),
             new Mutation("a cheaper bound covers slower runs", BOUND, "&& maxMs >= other.maxMs", ""),
-            new Mutation("a cheaper bound covers faster runs", BOUND, "minMs <= other.minMs || isUndetermined()", "true"),
-            new Mutation("a bound covers other crashes", BOUND, "sharedCount == 0 || Bits.containsAll(sharedFaults, other.sharedFaults)", "true"),
-            new Mutation("a bound covers other counter events", BOUND, "events == null || events.covers(Objects.requireNonNull(other.events))", "true"),
+            new Mutation(
+                    "a cheaper bound covers faster runs", BOUND, "minMs <= other.minMs || isUndetermined()", "true"),
+            new Mutation(
+                    "a bound covers other crashes",
+                    BOUND,
+                    "sharedCount == 0 || Bits.containsAll(sharedFaults, other.sharedFaults)",
+                    "true"),
+            new Mutation(
+                    "a bound covers other counter events",
+                    BOUND,
+                    "events == null || events.covers(Objects.requireNonNull(other.events))",
+                    "true"),
             new Mutation("merged bounds keep the first duration", BOUND_SET, "target.maxMs = bound.maxMs;", ""),
-            new Mutation("merged bounds keep the first crashes", BOUND_SET, "target.sharedFaults = Bits.union(target.sharedFaults, bound.sharedFaults);", ""),
-            new Mutation("delays in sequence do not add", BOUND_SET, "first.maxMs + second.maxMs", "Math.max(first.maxMs, second.maxMs)"),
+            new Mutation(
+                    "merged bounds keep the first crashes",
+                    BOUND_SET,
+                    "target.sharedFaults = Bits.union(target.sharedFaults, bound.sharedFaults);",
+                    ""),
+            new Mutation(
+                    "delays in sequence do not add",
+                    BOUND_SET,
+                    "first.maxMs + second.maxMs",
+                    "Math.max(first.maxMs, second.maxMs)"),
             new Mutation("one crash acts in one span only", BOUND_SET, "Math.min(fewer, commonCount)", "0"),
-            new Mutation("a coarse bound ends the branch", BRANCHING, "return visitBranches(reached, classes, budget, excluded);", "return true;"),
-            new Mutation("cached bounds ignore excluded faults", "lineage.graph.Scenario", "Long.rotateLeft(Bits.hashCommon(off, rule.variables), 31)", "0"),
-            new Mutation("whole-run: a reached point settles a set", GENERATOR, "!clauses.containsPoint(clauseId, set[index])", "true"),
+            new Mutation(
+                    "a coarse bound ends the branch",
+                    BRANCHING,
+                    "return visitBranches(reached, classes, budget, excluded);",
+                    "return true;"),
+            new Mutation(
+                    "cached bounds ignore excluded faults",
+                    "lineage.graph.Scenario",
+                    "Long.rotateLeft(Bits.hashCommon(off, rule.variables), 31)",
+                    "0"),
+            new Mutation(
+                    "whole-run: a reached point settles a set",
+                    GENERATOR,
+                    "!clauses.containsPoint(clauseId, set[index])",
+                    "true"),
             new Mutation("whole-run: any other parent generates a set", GENERATOR, "index > pointIndex", "true"),
-            new Mutation("whole-run: only direct subsets are checked", GENERATOR, "|| hasFailingSubset(subset, index)", ""),
-            new Mutation("whole-run: only the first run splits classes", WHOLE_RUN, "!newTests.isEmpty()", "currentSize == 0"));
+            new Mutation(
+                    "whole-run: only direct subsets are checked", GENERATOR, "|| hasFailingSubset(subset, index)", ""),
+            new Mutation(
+                    "whole-run: only the first run splits classes",
+                    WHOLE_RUN,
+                    "!newTests.isEmpty()",
+                    "currentSize == 0"));
 }

@@ -39,9 +39,13 @@ public final class MutationCheck implements Callable<Integer> {
         int undetectedCount = 0;
         for (Mutation mutation : Mutation.ALL) {
             if (namePattern.matcher(mutation.name()).find()) {
-                Optional<String> failure = findFailure(compileMutation(mutation), mutation.name().startsWith("whole-run"));
+                Optional<String> failure =
+                        findFailure(compileMutation(mutation), mutation.name().startsWith("whole-run"));
                 undetectedCount += failure.isPresent() ? 0 : 1;
-                System.out.printf("%s: %.200s%n", mutation.name(), failure.map(line -> "detected by " + line).orElse("NOT DETECTED"));
+                System.out.printf(
+                        "%s: %.200s%n",
+                        mutation.name(),
+                        failure.map(line -> "detected by " + line).orElse("NOT DETECTED"));
             }
         }
         return undetectedCount == 0 ? 0 : 1;
@@ -50,14 +54,29 @@ public final class MutationCheck implements Callable<Integer> {
     /** Returns the directory of the mutated class files. */
     private static Path compileMutation(Mutation mutation) throws IOException {
         Path source = Path.of("src/main/java/org/ldfi", mutation.className().replace('.', '/') + ".java");
-        String expression = Arrays.stream(mutation.original().split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s+"));
+        String expression = Arrays.stream(mutation.original().split(" "))
+                .map(Pattern::quote)
+                .collect(Collectors.joining("\\s+"));
         Matcher matcher = Pattern.compile(expression).matcher(Files.readString(source));
         if (!matcher.find()) {
             throw new IllegalStateException(source + " no longer contains '" + mutation.original() + "'");
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "mutations")), "");
-        Path mutant = Files.writeString(directory.resolve(source.getFileName()), matcher.replaceFirst(Matcher.quoteReplacement(mutation.replacement())));
-        if (ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-cp", CLASS_PATH, "-d", directory.toString(), mutant.toString()) != 0) {
+        Path mutant = Files.writeString(
+                directory.resolve(source.getFileName()),
+                matcher.replaceFirst(Matcher.quoteReplacement(mutation.replacement())));
+        if (ToolProvider.getSystemJavaCompiler()
+                        .run(
+                                null,
+                                null,
+                                null,
+                                "-proc:none",
+                                "-cp",
+                                CLASS_PATH,
+                                "-d",
+                                directory.toString(),
+                                mutant.toString())
+                != 0) {
             throw new IllegalStateException("the mutation '" + mutation.name() + "' does not compile");
         }
         return directory;
@@ -78,7 +97,10 @@ public final class MutationCheck implements Callable<Integer> {
                 .redirectErrorStream(true)
                 .start();
         try {
-            return process.inputReader().lines().filter(line -> line.startsWith("seed ") && !line.contains("TimeoutException")).findFirst();
+            return process.inputReader()
+                    .lines()
+                    .filter(line -> line.startsWith("seed ") && !line.contains("TimeoutException"))
+                    .findFirst();
         } finally {
             process.destroyForcibly();
         }

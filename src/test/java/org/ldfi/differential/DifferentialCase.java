@@ -27,8 +27,8 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
             boolean fellBack,
             boolean hasNotice) {}
 
-    private static final int MAX_POINTS_FOR_FOUR_FAULTS = 18;
-    private static final int MAX_POINTS_FOR_THREE_EXTENDED_FAULTS = 30;
+    private static final int MAX_PAIRS_FOR_FOUR_FAULTS = 250;
+    private static final int MAX_POINTS_FOR_THREE_EXTENDED_FAULTS = 40;
     private static final List<String> EXCLUDED_GLOBS =
             List.of("*@2", "*@1/*", "crash:*.0", "drop-response:*/*", "*@2/*");
 
@@ -47,7 +47,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         for (int count = random.nextInt(5); count > 0; count--) {
             kinds.remove(random.nextInt(kinds.size()));
         }
-        int maxFaults = countSingleFaultRuns(mesh, kinds) > MAX_POINTS_FOR_THREE_EXTENDED_FAULTS ? 2 : 3;
+        int maxFaults = countOracleRuns(mesh, kinds, 1) > MAX_POINTS_FOR_THREE_EXTENDED_FAULTS ? 2 : 3;
         return generateCase(seed, random, mesh, maxFaults, kinds);
     }
 
@@ -81,9 +81,8 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
 
     /** Runs the search and the oracle, and throws an {@link AssertionError} on any difference. */
     public Summary checkCase() {
-        Emulator emulator = new Emulator(mesh);
-        Target target = opacity.wrapTarget(emulator, seed);
-        OracleAnswers answers = new OracleAnswers(emulator, options);
+        Target target = opacity.wrapTarget(new Emulator(mesh), seed);
+        OracleAnswers answers = OracleAnswers.ofMesh(mesh, options);
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
         SimulatedCampaign campaign = new SimulatedCampaign(search, () -> target, seed);
         int[] checkedSize = {-1};
@@ -171,16 +170,16 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
     /** Most cases have 3. Only meshes with few attempts have 4, because the oracle's cost grows with their 4th power. */
     private static int pickMaxFaults(SplittableRandom random, Mesh mesh) {
         int maxFaults = pickValue(random, List.of(1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4));
-        return maxFaults == 4 && countSingleFaultRuns(mesh, FaultKind.DEFAULTS) > MAX_POINTS_FOR_FOUR_FAULTS
+        return maxFaults == 4 && countOracleRuns(mesh, FaultKind.DEFAULTS, 2) > MAX_PAIRS_FOR_FOUR_FAULTS
                 ? 3
                 : maxFaults;
     }
 
-    private static long countSingleFaultRuns(Mesh mesh, List<FaultKind> kinds) {
-        SearchOptions options = new OptionsBuilder(mesh.requests().subList(0, 1), 1)
+    private static long countOracleRuns(Mesh mesh, List<FaultKind> kinds, int maxFaults) {
+        SearchOptions options = new OptionsBuilder(mesh.requests(), maxFaults)
                 .setFilter(createFilter(kinds))
                 .build();
-        return new OracleAnswers(new Emulator(mesh), options).getExperimentCount();
+        return OracleAnswers.ofMesh(mesh, options).getExperimentCount();
     }
 
     private static FaultFilter createFilter(List<FaultKind> kinds) {

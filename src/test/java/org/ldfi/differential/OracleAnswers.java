@@ -1,11 +1,17 @@
 package org.ldfi.differential;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.mesh.Condition;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.Step;
+import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
@@ -25,6 +31,10 @@ public final class OracleAnswers {
     private long experimentCount;
 
     public OracleAnswers(Target target, SearchOptions options) {
+        this(target, options, request -> request);
+    }
+
+    private OracleAnswers(Target target, SearchOptions options, UnaryOperator<Request> projection) {
         this.options = options;
         ExhaustiveSearch oracle = new ExhaustiveSearch(
                 () -> target,
@@ -34,12 +44,34 @@ public final class OracleAnswers {
                 options.maxCrashes(),
                 1);
         for (long seed : options.seeds()) {
-            for (Request request : new HashSet<>(options.requests())) {
-                ExhaustiveSearch.Answer answer = oracle.findFailingSets(seed, request);
+            Map<Request, ExhaustiveSearch.Answer> answers = new HashMap<>();
+            for (Request request : options.requests()) {
+                ExhaustiveSearch.Answer answer = answers.computeIfAbsent(
+                        projection.apply(request), unused -> oracle.findFailingSets(seed, request));
                 setsByScope.put(new Scope(seed, request), answer.failingSets());
-                experimentCount += answer.experimentCount();
             }
+            experimentCount += answers.values().stream()
+                    .mapToLong(ExhaustiveSearch.Answer::experimentCount)
+                    .sum();
         }
+    }
+
+    /** Searches once for all requests that agree on every attribute that the mesh file names. */
+    public static OracleAnswers ofMesh(Mesh mesh, SearchOptions options) {
+        List<Step> steps = new ArrayList<>(mesh.telemetry().getSteps());
+        steps.add(mesh.entry());
+        mesh.services().forEach(service -> service.endpoints().forEach(endpoint -> steps.addAll(endpoint.steps())));
+        Set<String> keys = new HashSet<>();
+        steps.forEach(outer -> outer.visitSteps(step -> {
+            if (step.when() instanceof Condition.AttributeIn condition) {
+                keys.add(condition.attribute());
+            }
+        }));
+        return new OracleAnswers(new Emulator(mesh), options, request -> {
+            Map<String, String> attributes = new HashMap<>(request.attributes());
+            attributes.keySet().retainAll(keys);
+            return new Request(attributes);
+        });
     }
 
     public long getExperimentCount() {
