@@ -57,6 +57,11 @@ public final class MeshHost implements AutoCloseable {
             while (true) {
                 Socket socket = serverSocket.accept();
                 sockets.add(socket);
+                if (serverSocket.isClosed()) {
+                    // An accept that was blocked can still succeed after close has visited the sockets.
+                    Connection.closeSocket(socket);
+                    return;
+                }
                 Thread thread = new Thread(() -> serveSocket(socket), "mesh-host-connection");
                 thread.setDaemon(true);
                 thread.start();

@@ -18,12 +18,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs experiments with the instances spread over the hosts that answer at its first run. The evidence does not depend
- * on that placement, so after a host's failure a new target goes on with the remaining hosts.
+ * Runs experiments with the instances spread over the hosts that answer when it connects. The evidence does not depend
+ * on that placement, so after a host's failure it connects again and repeats the run. One death breaks the connections
+ * of every target at once, which a scheduler could not tell from a target that cannot run at all.
  */
 final class SocketTarget implements Target {
     private static final Logger LOG = LoggerFactory.getLogger(SocketTarget.class);
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_RUN_ATTEMPTS = 3;
+ private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
     private final CompiledMesh mesh;
     private final LoadMesh load;
@@ -40,9 +42,22 @@ final class SocketTarget implements Target {
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
-        if (connections.isEmpty()) {
-            connectHosts();
+        for (int attempt = 1; ; attempt++) {
+            if (connections.isEmpty()) {
+                connectHosts();
+            }
+            try {
+                return runOnConnections(experiment);
+            } catch (TargetException exception) {
+                if (!exception.isInfrastructureFailure() || attempt == MAX_RUN_ATTEMPTS) {
+                    throw exception;
+                }
+                LOG.warn("running an experiment again: {}", exception.getMessage());
+            }
         }
+    }
+
+    private Evidence runOnConnections(Experiment experiment) throws TargetException {
         boolean isCompleted = false;
         try {
             Evidence evidence = VirtualNetwork.runExperiment(

@@ -59,14 +59,13 @@ class MeshCommandsIT {
     }
 
     @Test
-    void killedHostsAreAnInfrastructureFailureAndAreReplaced() throws Exception {
+    void killedHostsAreReplaced() throws Exception {
         Mesh mesh = MeshFile.read(Path.of("examples/example.yaml"));
         Experiment experiment = new Experiment(1, mesh.requests().get(0), FaultSet.EMPTY);
         List<ProcessHandle> earlierProcesses = findHostProcesses();
         try (TargetFactory factory =
                         new SocketMeshFactory(mesh, new LocalHostPool(2), SocketMeshFactory.DEFAULT_REPLY_TIMEOUT);
-                Target target = factory.openTarget();
-                Target nextTarget = factory.openTarget()) {
+                Target target = factory.openTarget()) {
             Evidence evidence = target.run(experiment);
             List<ProcessHandle> hosts = findHostProcesses().stream()
                     .filter(process -> !earlierProcesses.contains(process))
@@ -77,12 +76,7 @@ class MeshCommandsIT {
                 host.onExit().join();
             }
 
-            assertThatThrownBy(() -> target.run(experiment))
-                    .isInstanceOfSatisfying(
-                            TargetException.class,
-                            failure -> assertThat(failure.isInfrastructureFailure())
-                                    .isTrue());
-            assertThat(nextTarget.run(experiment)).isEqualTo(evidence);
+            assertThat(target.run(experiment)).isEqualTo(evidence);
         }
     }
 

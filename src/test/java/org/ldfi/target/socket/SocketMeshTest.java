@@ -135,15 +135,15 @@ class SocketMeshTest {
     }
 
     @Test
-    void deadHostFailsTheRunAndTheNextTargetUsesTheOthers() throws Exception {
+    void runGoesOnWithoutADeadHostAndFailsWithNoHostLeft() throws Exception {
         try (Target target = openTarget(EXAMPLE)) {
             target.run(FAULT_FREE);
-            hosts.get(0).close();
 
-            assertInfrastructureFailure(target, "mesh host");
-        }
-        try (Target target = openTarget(EXAMPLE)) {
+            hosts.get(0).close();
             assertThat(target.run(FAULT_FREE)).isEqualTo(new Emulator(EXAMPLE).run(FAULT_FREE));
+
+            stopHosts();
+            assertInfrastructureFailure(target, "no mesh host is reachable");
         }
     }
 
