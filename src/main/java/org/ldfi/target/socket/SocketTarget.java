@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class SocketTarget implements Target {
     private static final Logger LOG = LoggerFactory.getLogger(SocketTarget.class);
     private static final int MAX_RUN_ATTEMPTS = 3;
- private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
     private final CompiledMesh mesh;
     private final LoadMesh load;

@@ -1,35 +1,26 @@
 package org.ldfi.cli.mesh;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
-import org.ldfi.cli.Main;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Target;
-import org.ldfi.model.TargetException;
 import org.ldfi.target.TargetFactory;
 import org.ldfi.target.meshfile.MeshFile;
 import org.ldfi.target.socket.SocketMeshFactory;
 
 class MeshCommandsIT {
-    private static String executeCommand(int expectedExitCode, String... arguments) {
-        StringWriter out = new StringWriter();
-        StringWriter err = new StringWriter();
-        assertThat(Main.execute(new PrintWriter(out), new PrintWriter(err), arguments))
-                .as(err::toString)
-                .isEqualTo(expectedExitCode);
-        return out.toString();
+    private static String executeCommand(int expectedExitCode, Object... arguments) {
+        return CommandResult.runLdfi(arguments).assertExitCode(expectedExitCode).out();
     }
 
     private static List<ProcessHandle> findHostProcesses() {
@@ -88,5 +79,17 @@ class MeshCommandsIT {
         Mesh mesh = MeshFile.parse(yaml, "generated");
         assertThat(mesh.services()).hasSize(60);
         assertThat(mesh.requests()).hasSize(7);
+    }
+
+    @Test
+    void invalidHostOptionsAreRefused(@TempDir Path directory) {
+        CommandResult.runLdfi("inject", "examples/example.yaml", "--mesh-processes=0")
+                .assertRefused("from 1 to 256");
+        CommandResult.runLdfi("inject", "--target-command=cat", "--mesh-processes=2")
+                .assertRefused("needs a MESH file");
+        CommandResult.runLdfi("mesh", "host", "--dir", directory, "--listen=7450")
+                .assertRefused("expected HOST:PORT");
+        CommandResult.runLdfi("mesh", "host", "--dir", directory).assertRefused("ca.crt");
+        CommandResult.runLdfi("mesh", "register-hosts", "--dir", directory).assertRefused("or --none");
     }
 }
