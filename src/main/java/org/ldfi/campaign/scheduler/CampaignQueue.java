@@ -26,7 +26,7 @@ final class CampaignQueue implements TaskListener {
     private static final long MIN_COST_US = 100;
     private static final long MIN_OVERDUE_EXPERIMENT_MS = 1_000;
     private static final long MIN_OVERDUE_JOB_MS = 5_000;
-    private static final long DEMAND_WINDOW_MS = 60_000;
+    private static final long DEMAND_WINDOW_MS = 30_000;
     private static final Comparator<TaskEntry> ORDER = Comparator.comparing(entry -> entry.task, Task.DISPATCH_ORDER);
 
     final Campaign campaign;
@@ -47,10 +47,13 @@ final class CampaignQueue implements TaskListener {
     private final List<TaskEntry> overdueEntries = new ArrayList<>();
     private final CostEstimate experimentCost;
     private final CostEstimate jobCost = new CostEstimate(INITIAL_COST_US);
-    private int peakDemand;
+    /** A new campaign has one task and then many, so until it has been observed it is assumed to need its share. */
+    private int peakDemand = Integer.MAX_VALUE;
+
     private long peakDemandMs;
 
-    CampaignQueue(Campaign campaign, boolean isInherited) {
+    CampaignQueue(Campaign campaign, boolean isInherited, long nowMs) {
+        this.peakDemandMs = nowMs;
         this.campaign = campaign;
         this.search = campaign.getSearch();
         this.experimentCost = new CostEstimate(
@@ -142,7 +145,7 @@ final class CampaignQueue implements TaskListener {
     /** Returns the most slots that the campaign could recently have used. */
     int updatePeakDemand(long nowMs) {
         int demand = Math.max(1, entriesByTaskId.size());
-        if (demand >= peakDemand || nowMs - peakDemandMs > DEMAND_WINDOW_MS + experimentCost.getMeanUs() / 1000) {
+        if (demand >= peakDemand || nowMs - peakDemandMs > DEMAND_WINDOW_MS + 3 * experimentCost.getMeanUs() / 1000) {
             peakDemand = demand;
             peakDemandMs = nowMs;
         }

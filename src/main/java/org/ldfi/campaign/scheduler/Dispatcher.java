@@ -39,7 +39,7 @@ final class Dispatcher {
         this.term = term;
         this.sessions = sessions;
         for (Campaign campaign : term.state.getRunningCampaigns()) {
-            queuesById.put(campaign.getId(), new CampaignQueue(campaign, true));
+            queuesById.put(campaign.getId(), new CampaignQueue(campaign, true, term.getTimeMs()));
         }
     }
 
@@ -67,7 +67,7 @@ final class Dispatcher {
         });
         for (Campaign campaign : term.state.getRunningCampaigns()) {
             if (!queuesById.containsKey(campaign.getId())) {
-                queuesById.put(campaign.getId(), new CampaignQueue(campaign, false));
+                queuesById.put(campaign.getId(), new CampaignQueue(campaign, false, term.getTimeMs()));
                 hasChanged = true;
             }
         }

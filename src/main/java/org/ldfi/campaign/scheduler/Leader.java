@@ -37,7 +37,7 @@ import org.ldfi.campaign.state.Submissions;
 /** A coordinator in the leader role. It takes calls once its first entry has been applied. */
 final class Leader {
     /** While campaigns run, the cluster time is logged at least this often, so that their duration survives a crash. */
-    private static final long TIME_ENTRY_INTERVAL_MS = 5_000;
+    private static final long TIME_ENTRY_INTERVAL_MS = 1_000;
 
     private static final long START_RETRY_DELAY_MS = 100;
     private static final long MAX_STATUS_WAIT_MS = 60_000;

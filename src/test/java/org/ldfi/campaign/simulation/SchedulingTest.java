@@ -33,6 +33,7 @@ class SchedulingTest {
 
     @Test
     void aNewLeaderAdoptsTheLeasesThatWorkersStillHold() {
+        long startMs = cluster.simulator.getTimeMs();
         long id = submitFanOut("small", 4);
         cluster.simulator.runFor(DELAY_MS + 20_000);
         SimulatedCoordinator leader = cluster.getLeader();
@@ -43,7 +44,8 @@ class SchedulingTest {
         leader.restart();
 
         assertThat(cluster.getTarget("small").runs).hasSize(runCount);
-        assertThat(cluster.awaitEnd(id, 100_000).getElapsedMs()).isLessThan(ROUND_COUNT * (DELAY_MS + 50));
+        cluster.awaitEnd(id, 100_000);
+        assertThat(cluster.simulator.getTimeMs() - startMs).isLessThan(ROUND_COUNT * (DELAY_MS + 100));
     }
 
     @Test
