@@ -22,7 +22,8 @@ class FullDiskIT {
         assertThat(full.assertExitCode(ExitCode.INTERNAL_ERROR).err()).contains("cannot write", "File too large");
         assertThat(directory.resolve("output/result.json")).doesNotExist();
 
-        assertThat(shell.runCommand(command).assertExitCode(ExitCode.FINDINGS).err()).contains("Resuming");
+        assertThat(shell.runCommand(command).assertExitCode(ExitCode.FINDINGS).err())
+                .contains("Resuming");
         assertThat(shell.runCommand("ldfi fault-sets output").out()).isEqualTo(readExpectedSets("playback-small"));
     }
 }

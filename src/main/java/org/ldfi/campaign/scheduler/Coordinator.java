@@ -2,9 +2,9 @@ package org.ldfi.campaign.scheduler;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +55,7 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     private final EventLoop loop;
     private final CoordinatorOptions options;
     private final CampaignStateMachine state;
-    private final Set<CompletableFuture<?>> pendingCalls = new LinkedHashSet<>();
+    private final Set<CompletableFuture<?>> pendingCalls = new ReferenceLinkedOpenHashSet<>();
     private @Nullable Leader leader;
 
     public Coordinator(ReplicatedLog log, EventLoop loop, ArchiveStore archiveStore, CoordinatorOptions options) {
