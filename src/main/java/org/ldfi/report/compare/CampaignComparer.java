@@ -33,6 +33,7 @@ public final class CampaignComparer {
     private final CampaignResult baselineResult;
     private final CampaignResult result;
     private final Coverage coverage;
+    private final long coldExperimentCount;
     private final List<Change> presentChanges = new ArrayList<>();
     /** The baseline's open findings that the current campaign does not list. */
     private final List<Change> absentChanges;
@@ -47,6 +48,8 @@ public final class CampaignComparer {
         this.result = current.readResult();
         SearchOptions options = current.readManifest().options();
         this.coverage = new Coverage(result, options);
+        this.coldExperimentCount =
+                WarmStart.readColdExperimentCount(options.warmStart().isEmpty() ? current : baseline);
 
         Map<String, Change> openChangesById = readOpenChanges();
         Coverage baselineCoverage =
@@ -107,7 +110,12 @@ public final class CampaignComparer {
         }
         changes.sort(CHANGE_ORDER);
         return new Comparison(
-                baseline.getPath().toString(), baselineResult.startedAt(), result.experimentCount(), changes, reruns);
+                baseline.getPath().toString(),
+                baselineResult.startedAt(),
+                result.experimentCount(),
+                coldExperimentCount,
+                changes,
+                reruns);
     }
 
     /** Returns the baseline's findings, with those of earlier campaigns that it did not show to be resolved. */

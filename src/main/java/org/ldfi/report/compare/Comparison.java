@@ -23,11 +23,17 @@ import org.ldfi.solver.Finding;
  *
  * @param baseline the baseline's directory, as the user named it
  * @param experimentCount that of the compared campaign, which grows when it is resumed
+ * @param coldExperimentCount that of the latest campaign without a warm start: this one, or one of its baselines
  * @param changes sorted by status, then by the size of the fault set
  * @param reruns the baseline's experiments that ran again on this campaign's target
  */
 public record Comparison(
-        String baseline, Instant baselineStartedAt, long experimentCount, List<Change> changes, List<Rerun> reruns) {
+        String baseline,
+        Instant baselineStartedAt,
+        long experimentCount,
+        long coldExperimentCount,
+        List<Change> changes,
+        List<Rerun> reruns) {
     public static final String FILE_NAME = "comparison.json";
 
     public enum Status {

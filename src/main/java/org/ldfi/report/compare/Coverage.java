@@ -37,9 +37,7 @@ final class Coverage {
 
     /** Returns why the campaign's options forbid injecting {@code faults}. */
     Optional<String> findExclusion(FaultSet faults) {
-        long crashCount =
-                faults.faults().stream().filter(fault -> fault.kind().isCrash()).count();
-        if (options.maxCrashes() < options.maxFaults() && crashCount > options.maxCrashes()) {
+        if (options.maxCrashes() < options.maxFaults() && faults.countCrashes() > options.maxCrashes()) {
             return Optional.of("its crash limit is " + options.maxCrashes());
         }
         return faults.faults().stream()

@@ -7,36 +7,42 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.ExperimentRecord;
 import org.ldfi.report.trace.RequestDistance;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchOptions;
 
 /** Selects a baseline's experiments as first guesses for a new campaign. Their old results are not used. */
 public final class WarmStart {
-    /** The experiments are part of the logged campaign definition, so their number is bounded. */
-    private static final int MAX_EXPERIMENT_COUNT = 50_000;
+    /** The experiments are part of the logged campaign definition, so their faults are bounded: about 20 MB. */
+    private static final int MAX_FAULT_COUNT = 200_000;
+    /** Each night inherits the experiments of the one before, obsolete ones too. A cold start ends that growth. */
+    private static final double MAX_GROWTH_FACTOR = 1.25;
 
     private WarmStart() {}
 
-    /** Returns the experiments that lie in the scope of {@code options}, each with the nearest sampled request. */
+    /** Returns the experiments in the scope of {@code options}, each with the nearest sampled request; or none. */
     public static List<Experiment> selectExperiments(CampaignDirectory baseline, SearchOptions options) {
+        if (options.mode() != SearchOptions.Mode.GUARDED
+                || baseline.readResult().experimentCount() > MAX_GROWTH_FACTOR * readColdExperimentCount(baseline)) {
+            return List.of();
+        }
+        AtomicLong faultCount = new AtomicLong();
         Predicate<Fault> isInScope = options.filter().toPredicate();
         Set<Request> sampledRequests = new HashSet<>(options.requests());
         Map<Request, Request> nearestRequests = new HashMap<>();
         Set<Experiment> experiments = new LinkedHashSet<>();
         baseline.forEachExperiment(record -> {
-            boolean isUseful = record.purpose() == Purpose.PACK
-                    ? options.packing() != SearchOptions.Packing.OFF && options.mode() == SearchOptions.Mode.GUARDED
-                    : record.purpose() != Purpose.AUDIT && record.faults().size() <= options.maxFaults();
-            if (isUseful
-                    && experiments.size() < MAX_EXPERIMENT_COUNT
+            if (isUseful(record, options)
                     && options.seeds().contains(record.seed())
-                    && record.faults().faults().stream().allMatch(isInScope)) {
+                    && record.faults().faults().stream().allMatch(isInScope)
+                    && faultCount.addAndGet(record.faults().size()) <= MAX_FAULT_COUNT) {
                 Request request = sampledRequests.contains(record.request())
                         ? record.request()
                         : nearestRequests.computeIfAbsent(record.request(), old -> findNearest(old, options));
@@ -44,6 +50,22 @@ public final class WarmStart {
             }
         });
         return List.copyOf(experiments);
+    }
+
+    /** Returns the experiments of the last cold start in the chain of baselines that ends here, or 0 if it is unknown. */
+    static long readColdExperimentCount(CampaignDirectory directory) {
+        return directory.readManifest().options().warmStart().isEmpty()
+                ? directory.readResult().experimentCount()
+                : Comparison.read(directory)
+                        .map(Comparison::coldExperimentCount)
+                        .orElse(0L);
+    }
+
+    private static boolean isUseful(ExperimentRecord record, SearchOptions options) {
+        if (record.faults().size() > options.maxFaults()) {
+            return record.purpose() == Purpose.PACK && options.packing() != SearchOptions.Packing.OFF;
+        }
+        return record.purpose() != Purpose.AUDIT && record.faults().countCrashes() <= options.maxCrashes();
     }
 
     private static Request findNearest(Request request, SearchOptions options) {

@@ -8,16 +8,22 @@ import static org.ldfi.cli.report.Campaigns.replaceOnce;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.mesh.generator.HostileMeshGenerator;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.Comparison.Change;
 import org.ldfi.report.compare.Comparison.Status;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.target.meshfile.MeshFile;
 
 class ComparisonTest {
     /** Under crashes, its one defect needs two faults: both replicas that the call tries. */
@@ -79,6 +85,49 @@ class ComparisonTest {
         assertThat(getIds(warm)).containsExactlyInAnyOrderElementsOf(getIds(cold));
         assertThat(warm.readResult().roundCount())
                 .isLessThanOrEqualTo(cold.readResult().roundCount() / 2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void warmStartFromAnotherMeshGivesTheOraclesAnswer(long seed) {
+        Run other = campaigns.runMesh(
+                "other", MeshFile.formatYaml(HostileMeshGenerator.generate(seed + 1)), "--max-faults", 2);
+        String mesh = MeshFile.formatYaml(HostileMeshGenerator.generate(seed));
+        long maxCrashes = 1 + seed % 2;
+
+        Run warm = campaigns.runMesh(
+                "warm", mesh, "--max-faults", 2, "--max-crashes", maxCrashes, "--baseline", other.path());
+
+        assertThat(execute("fault-sets", warm.path()).out())
+                .isEqualTo(execute(
+                                "exhaustive",
+                                campaigns.root().resolve("warm.yaml"),
+                                "--max-faults",
+                                2,
+                                "--max-crashes",
+                                maxCrashes)
+                        .out());
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("ldfi.warmStartSeedCount", 8));
+    }
+
+    @Test
+    void chainOfWarmStartsGoesColdWhenItsExperimentsHaveGrown() {
+        Run second =
+                campaigns.runMesh("second", DEFECTIVE_MESH, "--fault-kinds", "crash", "--baseline", baseline.path());
+        Run grown = campaigns.runMesh("grown", DEFECTIVE_MESH, "--baseline", second.path());
+        Run reset = campaigns.runMesh("reset", DEFECTIVE_MESH, "--baseline", grown.path());
+        Run last = campaigns.runMesh("last", DEFECTIVE_MESH, "--baseline", reset.path());
+
+        assertThat(Stream.of(second, grown, reset, last)
+                        .map(run -> CampaignDirectory.open(run.path())
+                                .readManifest()
+                                .options()
+                                .warmStart()
+                                .isEmpty()))
+                .containsExactly(false, false, true, false);
     }
 
     @Test
