@@ -110,6 +110,7 @@ def main() -> int:
     options.output = options.output.resolve()
     options.output.mkdir(parents=True)
     program = install_program(options.jar, options.output / "program")
+    os.chdir(options.output)
     if options.scenario:
         scenarios = [SCENARIOS_BY_NAME[name] for name in options.scenario]
     else:
