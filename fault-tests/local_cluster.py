@@ -15,7 +15,7 @@ SUBNET_PREFIX = "192.0.2."
 METRICS_PORT = 7402
 METRICS_TIMEOUT_S = 5
 WORKER_SLOT_COUNT = 4
-JAVA_OPTIONS = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -XX:ActiveProcessorCount=2 -Xmx1g"
+JAVA_OPTIONS = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -Xmx1g"
 
 
 class Node:
@@ -71,9 +71,10 @@ class LocalCluster:
     def __init__(
         self, program: Path, run_directory: Path, coordinator_count: int, worker_count: int, snapshot_threshold: int
     ) -> None:
-        # The disk images and the private keys are in a tmpfs, which ends with the mount namespace.
+        # The disk images and the private keys are in a tmpfs, which ends with the mount namespace. The JVM's
+        # performance data needs one too, because its file names are pids, which repeat in other pid namespaces.
         state_directory = run_directory / "state"
-        for directory in (state_directory, Path("/run/netns")):
+        for directory in (state_directory, Path("/run/netns"), Path("/tmp/hsperfdata_root")):
             directory.mkdir(exist_ok=True)
             run_command("mount", "-t", "tmpfs", "tmpfs", directory)
         for name in ("logs", WORKER_HISTORY_DIRECTORY):
