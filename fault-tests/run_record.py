@@ -34,7 +34,6 @@ class Report:
     worker: str
     campaign_id: int
     task_id: int
-    purpose: str | None
     experiment: Experiment | None
     judgement: Judgement | None
     sent_ms: int
@@ -120,7 +119,6 @@ def read_reports(path: Path) -> list[Report]:
             worker=record["worker"],
             campaign_id=record["campaign_id"],
             task_id=record["task_id"],
-            purpose=record.get("purpose"),
             experiment=parse_experiment(record) if record["kind"] == "experiment" else None,
             judgement=parse_judgement(record) if "outcome" in record else None,
             sent_ms=reports[key].sent_ms if is_acknowledgement else record["time_ms"],

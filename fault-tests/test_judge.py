@@ -1,0 +1,151 @@
+"""Each check of the judge fails on a history that violates its promise, and none fails on a legal history."""
+
+import unittest
+from dataclasses import replace
+from typing import Any
+
+from history import Fault, Json, Operation
+from judge import CHECKS, find_violations
+from load import get_replay_identity
+from run_record import Campaign, Experiment, Export, Judgement, Report, RunRecord
+from workloads import WORKLOADS
+
+COORDINATORS = ["c0", "c1", "c2"]
+KEY = {"key": "key", "workload": "probe"}
+EXPECTED_SETS = sorted(WORKLOADS["probe"].read_expected_sets(1))
+EXPERIMENT = Experiment(1, (), EXPECTED_SETS[0])
+JUDGEMENT = Judgement("violation", "reason", "digest")
+FINDING = {"id": "f", "kind": "violation", "reason": "reason", "evidence_digest": "digest"} | {
+    "seed": 1,
+    "request": {},
+    "faults": list(EXPERIMENT.faults),
+}
+RUNNING = {"id": 1, "key": "key", "verdict": None, "complete_up_to": None, "experiment_count": 1}
+ENDED = RUNNING | {"verdict": "bugs-found", "complete_up_to": 1, "stop_reason": "complete", "findings": [FINDING]}
+EXPORT = Export(ENDED, EXPECTED_SETS, [(EXPERIMENT, JUDGEMENT)])
+CAMPAIGN = Campaign(1, "key", "probe", 10_000, 11_000, EXPORT)
+RESULT = Report("w0", 1, 1, EXPERIMENT, JUDGEMENT, 12_000, 12_100, "counted")
+CONFIRMATION = Report("w0", 1, 2, EXPERIMENT, JUDGEMENT, 20_000, 20_100, "counted")
+CONNECTION = Operation("connect", 0, 1, 0, {"port_key": "raft_port", "credentials": "client"}, False)
+REPLAY = Operation("replay", 42_000, 43_000, 0, {"identity": get_replay_identity("probe", FINDING)})
+
+
+def create_status(start_ms: int, *statuses: Json, host: str | None = None) -> Operation:
+    return Operation("status", start_ms, start_ms + 1000, 0, response=list(statuses), host=host)
+
+
+# The last result is sent at 20 s. The verdict is absent at 30 s and visible at 41 s.
+LEGAL_RUN = RunRecord(
+    coordinators=COORDINATORS,
+    worker_count=2,
+    min_workers=2,
+    faults=[Fault("kill", ["c2"], 15_000, 39_000)],
+    operations=[
+        CONNECTION,
+        create_status(30_000, RUNNING),
+        create_status(40_000, ENDED),
+        Operation("drain", 44_000, 45_000, 0),
+        REPLAY,
+    ],
+    reports=[RESULT, CONFIRMATION],
+    campaigns=[CAMPAIGN],
+)
+
+
+def add_records(**records: Any) -> RunRecord:
+    changes: dict[str, Any] = {name: [*getattr(LEGAL_RUN, name), record] for name, record in records.items()}
+    return replace(LEGAL_RUN, **changes)
+
+
+def change_export(**changes: Any) -> RunRecord:
+    return replace(LEGAL_RUN, campaigns=[replace(CAMPAIGN, export=replace(EXPORT, **changes))])
+
+
+OTHER_EXPERIMENT = EXPERIMENT._replace(faults=())
+ILLEGAL_RUNS = {
+    "check_acknowledged_results_are_exported": [
+        change_export(experiments=[]),
+        change_export(experiments=[(EXPERIMENT, JUDGEMENT._replace(outcome="pass"))]),
+    ],
+    "check_acknowledgements_have_a_majority": [
+        add_records(faults=Fault("one-way-partition", ["c0"], 19_000, 21_000, ["c1"])),
+    ],
+    "check_submissions_are_durable_and_unique": [
+        add_records(operations=create_status(13_000)),
+        add_records(operations=create_status(13_000, RUNNING | {"id": 2}, RUNNING)),
+    ],
+    "check_reads_never_go_back": [add_records(operations=create_status(50_000, RUNNING))],
+    "check_reads_include_acknowledged_results": [
+        add_records(operations=create_status(13_000, RUNNING | {"experiment_count": 0})),
+    ],
+    "check_findings_failed_twice": [replace(LEGAL_RUN, reports=[RESULT, replace(RESULT, disposition="duplicate")])],
+    "check_findings_replay": [
+        add_records(operations=replace(REPLAY, exit_code=1)),
+        replace(LEGAL_RUN, operations=LEGAL_RUN.operations[:-1]),
+    ],
+    "check_answers_equal_expected_files": [
+        change_export(fault_sets=EXPECTED_SETS[1:]),
+        change_export(fault_sets=[*EXPECTED_SETS, ("crash:other.0",)]),
+        change_export(result=ENDED | {"verdict": "no-bug"}),
+        change_export(result=ENDED | {"verdict": "incomplete", "stop_reason": "internal-error"}),
+    ],
+    "check_exported_results_were_reported": [
+        change_export(experiments=[*EXPORT.experiments, (OTHER_EXPERIMENT, JUDGEMENT)]),
+    ],
+    "check_tasks_are_counted_once": [
+        add_records(reports=replace(RESULT, worker="w1")),
+        add_records(reports=replace(RESULT, experiment=OTHER_EXPERIMENT, disposition="duplicate")),
+    ],
+    "check_experiments_are_counted_once": [
+        change_export(experiments=EXPORT.experiments * 2),
+        change_export(result=ENDED | {"experiment_count": 2}),
+    ],
+    "check_no_verdict_while_degraded": [
+        add_records(faults=Fault("pause", ["c1"], 24_000, 42_000)),
+        add_records(faults=Fault("kill", ["w1"], 24_000, 42_000)),
+        add_records(faults=Fault("partition", ["w1"], 24_000, 42_000, COORDINATORS)),
+        add_records(faults=Fault("partition", ["c0"], 19_000, 42_000, ["c1"])),
+        add_records(operations=create_status(21_000, ENDED)),
+    ],
+    "check_minority_answers_no_reads": [
+        add_records(faults=Fault("kill", ["c1"], 29_000, 32_000)),
+        replace(
+            add_records(operations=create_status(50_000, ENDED, host="c0")),
+            faults=[Fault("partition", ["c0"], 49_000, 52_000, ["c1", "c2"])],
+        ),
+    ],
+    "check_cluster_status_shows_degradation": [
+        add_records(operations=Operation("cluster status", 16_000, 17_000, 0, {}, {"state": "healthy", "blockers": []}))
+    ],
+    "check_cluster_recovers": [
+        add_records(operations=Operation("recover", 0, 1, None)),
+        replace(LEGAL_RUN, campaigns=[replace(CAMPAIGN, export=None)]),
+    ],
+    "check_exit_codes": [add_records(operations=Operation("wait", 0, 1, 4, KEY))],
+    "check_target_is_seen_as_deterministic": [add_records(reports=replace(RESULT, disposition="conflict"))],
+    "check_ports_need_a_valid_certificate": [add_records(operations=replace(CONNECTION, response=True))],
+    "check_history_is_not_vacuous": [replace(LEGAL_RUN, faults=[]), add_records(faults=Fault("typo", [], 0, 1))],
+}
+
+
+class JudgeTest(unittest.TestCase):
+    def test_each_check_fails_on_its_illegal_histories(self) -> None:
+        for check in CHECKS:
+            for index, run in enumerate(ILLEGAL_RUNS[check.__name__]):
+                with self.subTest(check=check.__name__, index=index):
+                    self.assertIn(check.__name__, find_violations(run))
+
+    def test_a_verdict_after_the_fault_is_legal(self) -> None:
+        self.assertEqual({}, find_violations(LEGAL_RUN))
+
+    def test_a_fault_that_may_have_begun_after_the_barrier_does_not_forbid_the_verdict(self) -> None:
+        self.assertEqual({}, find_violations(add_records(faults=Fault("kill", ["w1"], 29_000, 42_000))))
+
+    def test_the_loss_of_a_spare_worker_does_not_forbid_the_verdict(self) -> None:
+        run = add_records(faults=Fault("kill", ["w1"], 0, 42_000))
+        self.assertEqual({}, find_violations(replace(run, min_workers=1)))
+
+    def test_the_times_of_a_worker_with_a_skewed_clock_are_ignored(self) -> None:
+        run = replace(LEGAL_RUN, reports=[RESULT, replace(CONFIRMATION, sent_ms=90_000, acknowledged_ms=90_100)])
+        self.assertNotEqual({}, find_violations(run))
+        self.assertEqual({}, find_violations(replace(run, faults=[Fault("clock-skew", ["w0"], 0, 1)])))
