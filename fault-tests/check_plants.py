@@ -32,7 +32,7 @@ def is_plant_detected(output_directory: Path, patch: Path) -> bool:
     copy_sources(source_directory)
     options = ["--jar", "target/ldfi.jar", *read_header(patch, "Options").split()]
     commands: list[list[str | Path]] = [
-        ["patch", "--strip", "1", "--input", patch],
+        ["git", "apply", patch],
         ["mvn", "-q", "-B", "-Dmaven.test.skip=true", "package"],
         [DIRECTORY / "run_local.py", "--output", directory / "run", *options],
     ]

@@ -34,7 +34,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--snapshot-threshold", type=int, default=65536, metavar="BYTES")
     parser.add_argument("--jar", type=Path, help="default: target/ldfi.jar, built if it is stale")
     selection = parser.add_mutually_exclusive_group()
-    selection.add_argument("--quick", action="store_true", help="run one scenario for each kind of fault")
+    selection.add_argument("--quick", action="store_true", help="seven scenarios; skipped without root")
     selection.add_argument(
         "--scenario", action="append", choices=SCENARIOS_BY_NAME, metavar="NAME", help="repeatable; default: all"
     )
@@ -96,12 +96,16 @@ def run_scenarios(options: argparse.Namespace, program: Path, scenarios: list[Sc
         node.stop_process()
 
 
+def has_privileges() -> bool:
+    return os.access("/dev/loop-control", os.W_OK) and subprocess.run([*UNSHARE_COMMAND, "true"]).returncode == 0
+
+
 def main() -> int:
     options = parse_options()
-    if os.geteuid() != 0:
-        print("fault tests skipped: network namespaces and loop devices need root")
-        return 0
     if os.environ.get(NAMESPACE_VARIABLE) is None:
+        if not has_privileges():
+            print(f"fault test {'skipped' if options.quick else 'refused'}: it needs root, namespaces and loop devices")
+            return 0 if options.quick else 2
         if options.jar is None:
             subprocess.run([REPOSITORY / "ldfi", "--version"], check=True, stdout=subprocess.DEVNULL)
         os.environ[NAMESPACE_VARIABLE] = "1"
