@@ -1,5 +1,6 @@
 package org.ldfi.cli;
 
+import java.util.List;
 import org.ldfi.cli.cluster.ClusterCommand;
 import org.ldfi.cli.cluster.CoordinatorCommand;
 import org.ldfi.cli.cluster.WorkerCommand;
@@ -7,6 +8,7 @@ import org.ldfi.cli.mesh.MeshCommand;
 import org.ldfi.cli.report.CompareCommand;
 import org.ldfi.cli.report.ReportCommand;
 import org.ldfi.cli.report.ShowCommand;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
@@ -25,8 +27,9 @@ import picocli.CommandLine.ScopeType;
         versionProvider = LdfiCommand.VersionProvider.class,
         usageHelpAutoWidth = true,
         sortOptions = false,
-        abbreviateSynopsis = true,
-        subcommands = {
+        abbreviateSynopsis = true)
+final class LdfiCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             RunCommand.class,
             ShowCommand.class,
             ReplayCommand.class,
@@ -48,9 +51,27 @@ import picocli.CommandLine.ScopeType;
             CoordinatorCommand.class,
             WorkerCommand.class,
             CompletionCommand.class,
-            HelpCommand.class,
-        })
-final class LdfiCommand {
+            HelpCommand.class);
+
+    /** These describe the other commands. */
+    private static final List<String> META_COMMANDS = List.of("help", "completion");
+
+    /**
+     * Returns the parser for {@code arguments}. If they name a subcommand it has no other, because reading the options
+     * of all takes longer than most commands do.
+     */
+    static CommandLine createCommandLine(String... arguments) {
+        String name = arguments.length == 0 || META_COMMANDS.contains(arguments[0]) ? "" : arguments[0];
+        List<Class<?>> subcommands = SUBCOMMANDS.stream()
+                .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+                .findFirst()
+                .<List<Class<?>>>map(List::of)
+                .orElse(SUBCOMMANDS);
+        CommandLine commandLine = new CommandLine(new LdfiCommand());
+        subcommands.forEach(commandLine::addSubcommand);
+        return Converters.registerAll(commandLine);
+    }
+
     static final class VersionProvider implements IVersionProvider {
         @Override
         public String[] getVersion() {

@@ -36,7 +36,7 @@ public final class Main {
     /** Runs one command in this process and returns its exit code. */
     public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
         try {
-            return Converters.registerAll(new CommandLine(new LdfiCommand()))
+            return LdfiCommand.createCommandLine(arguments)
                     .setOut(out)
                     .setErr(err)
                     .setExpandAtFiles(false)

@@ -15,7 +15,7 @@ import picocli.CommandLine.Model.OptionSpec;
 class DocumentationTest {
     private static final String ALL_PAGES = "org.ldfi.cli.ManualPages#listPages";
 
-    private final CommandLine root = new CommandLine(new LdfiCommand());
+    private final CommandLine root = LdfiCommand.createCommandLine();
 
     @ParameterizedTest
     @MethodSource(ALL_PAGES)

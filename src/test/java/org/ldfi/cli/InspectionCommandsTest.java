@@ -9,7 +9,6 @@ import static org.ldfi.cli.Examples.readExpectedSets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.ldfi.report.store.StoreJson;
-import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that need no campaign. */
@@ -67,7 +66,7 @@ class InspectionCommandsTest {
     @Test
     void everyCommandHasHelp() {
         List<String> names =
-                List.copyOf(new CommandLine(new LdfiCommand()).getSubcommands().keySet());
+                List.copyOf(LdfiCommand.createCommandLine().getSubcommands().keySet());
 
         assertThat(names).contains("run", "cluster").allSatisfy(name -> {
             CommandResult help = runLdfi("help", name).assertExitCode(ExitCode.OK);
