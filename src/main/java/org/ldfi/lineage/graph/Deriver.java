@@ -97,7 +97,7 @@ public final class Deriver {
                 hypothesis = new Derivation.Hypothesis(Keys.getStateKey(state.key, guard), rule, stageEndMs);
             }
             // The later children of an opaque span may start before this one ends, and their additions may matter.
-            if (successor == null && (state.isTimed() || (ended && atHypothesis == AtHypothesis.GUESS))) {
+            if (successor == null && (rule.isOpaque() || (ended && atHypothesis == AtHypothesis.GUESS))) {
                 successor = state.getFirstSuccessor();
             }
             stageStartMs = state.isTimed() ? 0 : stageEndMs;

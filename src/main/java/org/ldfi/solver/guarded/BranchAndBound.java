@@ -25,26 +25,30 @@ import org.ldfi.solver.guarded.proto.Part;
  * every fault that its run reaches has been tried.
  */
 final class BranchAndBound {
-    /** The first branching divides the tree into at most this many parts, and the second divides those further. */
-    private static final int FIRST_LEVEL_PARTS = 64;
+    private static final int MIN_BRANCHES_TO_SPLIT = 6;
 
-    private static final int ALARMS_PER_WIDENING = Integer.getInteger("widen", 3);
-    /** Each tracked counter multiplies the size of the bounds; past this many plus the budget, branching is cheaper. */
-    private static final int MAX_TRACKED_COUNTERS = 2;
+    private static final int MAX_UNRANKED_FAULTS = Integer.getInteger("unranked", 8);
+private static final int WORK_PER_DERIVATION = Integer.getInteger("wpd", 100);
+    /** The cost of tracking a second counter, in sets times faults reached, and the factor for each further one. */
+    private static final double SECOND_COUNTER_COST = 2e5;
+
+    private static final double FURTHER_COUNTER_FACTOR = 10;
 
     private final Workspace workspace;
     private final Scenario scenario;
     private final Goal goal;
-    private final Part part;
+    private final List<Part> parts;
     private final long workLimit;
-    private int firstBranchCount;
-    private int secondBranchCount;
+    private final int[] ordinals;
+private final int[] claimedCounts;
 
     private BranchAndBound(Workspace workspace, Goal goal, Job job) {
         this.workspace = workspace;
         this.scenario = workspace.scenario;
         this.goal = goal;
-        part = job.getBranches();
+        parts = job.getBranchesList();
+ordinals = new int[job.getSize() + 1];
+claimedCounts = new int[job.getSize()];
         workLimit = workspace.getWorkCount() + job.getWorkLimit();
     }
 
@@ -52,12 +56,14 @@ final class BranchAndBound {
     static boolean search(Workspace workspace, Goal goal, Job job) {
         BranchAndBound search = new BranchAndBound(workspace, goal, job);
         workspace.scenario.replaceInjected(IntList.of());
-        return search.visitSet(workspace.getAllClasses(), job.getSize());
+        boolean finished = search.visitSet(workspace.getAllClasses(), job.getSize());
+if (!finished) { workspace.splitDepth = search.chooseSplitDepth(); }
+return finished;
     }
 
     private boolean visitSet(BitSet classes, int budget) {
         int depth = scenario.getInjectedFaults().size();
-        boolean isOwned = depth > 1 || part.getIndex() < (depth == 0 ? 1 : FIRST_LEVEL_PARTS);
+        boolean isOwned = parts.stream().skip(depth).allMatch(part -> part.getIndex() == 0);
         BitSet passing = new BitSet();
         for (int classIndex = classes.nextSetBit(0); classIndex >= 0; classIndex = classes.nextSetBit(classIndex + 1)) {
             Derivation run = workspace.deriveRun(classIndex);
@@ -86,17 +92,22 @@ final class BranchAndBound {
     }
 
     private boolean clearAlarms(BitSet classes, int budget, IntList excluded, List<Counter> tracked) {
-        int dropAlarmCount = 0;
+        // The work depends on the caches, so it may guide only those branches that no other job has to count alike.
+boolean mayWiden = budget == 1 && scenario.getInjectedFaults().size() >= parts.size();
+long alarmWork = 0;
+boolean isFirstAlarm = true;
         while (!goal.isSatisfied()) {
             workspace.selectClasses(classes);
-            Bound alarm = goal.findAlarm(budget);
+            long workBefore = workspace.getWorkCount();
+Bound alarm = goal.findAlarm(budget);
+alarmWork += mayWiden && !isFirstAlarm ? workspace.getWorkCount() - workBefore : 0;
+isFirstAlarm = alarm != null && alarm.getCost() == 0;
             if (alarm == null) {
                 break;
             } else if (alarm.getCost() > 0) {
                 // Shared faults come first: there are few, and the bounds are nearly exact once they are decided.
-                IntList faults = alarm.getSharedCount() > 0
-                        ? IntList.of(Bits.listIndexes(alarm.getSharedFaults()))
-                        : chooseDrops(alarm, classes, budget == 1 ? dropAlarmCount++ / ALARMS_PER_WIDENING : 0);
+                long spareCount = alarmWork / ((long) WORK_PER_DERIVATION * classes.cardinality());
+                IntList faults = alarm.getSharedCount() > 0 ? chooseSharedFaults(alarm) : chooseDrops(alarm, classes, spareCount);
                 if (!visitBranches(faults, classes, budget, excluded)) {
                     return false;
                 }
@@ -106,39 +117,66 @@ final class BranchAndBound {
             Refinement refinement =
                     new Refinement(workspace, classes, resolveChoices(alarm).assumptions());
             Counter counter =
-                    scenario.getTrackedCount() >= MAX_TRACKED_COUNTERS + budget ? null : refinement.chooseCounter();
+                    isTrackingCheaper(classes, budget) ? refinement.chooseCounter() : null;
             if (counter != null) {
                 scenario.setTracked(counter, true);
                 tracked.add(counter);
             } else if (classes.cardinality() > 1) {
                 return refinement.splitClasses().stream().allMatch(half -> visitSupersets(half, budget));
             } else {
-                IntList reached = workspace.listReachedFaults(
-                        workspace.deriveRun(classes.nextSetBit(0)), workspace.sites.getRoot());
+                IntList reached = listReachedFaults(classes, workspace.sites.getRoot());
                 return visitBranches(reached, classes, budget, excluded);
             }
         }
         return true;
     }
 
+    /** Compares one more tracked counter with deriving every superset. */
+    private boolean isTrackingCheaper(BitSet classes, int budget) {
+        if (scenario.getTrackedCount() == 0) {
+            return true;
+        }
+        int faultCount = listReachedFaults(classes, workspace.sites.getRoot()).size();
+        double setCount = 1;
+        for (int size = 1; size <= budget; size++) {
+            setCount *= (double) faultCount / size;
+        }
+        return SECOND_COUNTER_COST * Math.pow(FURTHER_COUNTER_FACTOR, scenario.getTrackedCount() - 1.0) < setCount * faultCount;
+    }
+
+    private IntList listReachedFaults(BitSet classes, Site top) {
+        return workspace.listReachedFaults(workspace.deriveRun(classes.nextSetBit(0)), top);
+    }
+
+    /** Excluding the faults that the witness names first often silences the alarm before all of its faults are tried. */
+    private IntList chooseSharedFaults(Bound alarm) {
+        IntList faults = IntList.of(Bits.listIndexes(alarm.getSharedFaults()));
+        if (faults.size() <= MAX_UNRANKED_FAULTS) {
+            return faults;
+        }
+        IntList named = resolveChoices(alarm).sharedFaults();
+        named.removeIf((int fault) -> !Bits.get(alarm.getSharedFaults(), fault));
+        return named.isEmpty() ? faults : named;
+    }
+
     /**
-     * Returns the drops of the alarm's first site. A derivation costs far less than new bounds, so after repeated alarms
-     * for the last fault it adds what the run reaches below the site's ancestor {@code levelCount} levels up.
+     * Returns the drops of the alarm's first site. If the alarms for the last fault have already cost as much as
+     * {@code spareCount} derivations, it adds that many faults from around the site, which spares further alarms.
      */
-    private IntList chooseDrops(Bound alarm, BitSet classes, int levelCount) {
+    private IntList chooseDrops(Bound alarm, BitSet classes, long spareCount) {
         Site site = workspace.sites.getSite(resolveChoices(alarm).drops().getInt(0));
         IntList drops = IntArrayList.of(site.getFault(Site.RESPONSE), site.getFault(Site.REQUEST));
         drops.removeIf((int drop) -> !scenario.isUndecided(drop));
-        if (levelCount == 0) {
-            return drops;
-        }
-        for (int level = 0; level < levelCount && site != workspace.sites.getRoot(); level++) {
+        IntList nearby = IntList.of();
+        while (site != workspace.sites.getRoot() && nearby.size() < spareCount / 4) {
             site = site.getParent();
+            IntList reached = listReachedFaults(classes, site);
+            if (reached.size() > spareCount) {
+                break;
+            }
+            nearby = reached;
         }
-        IntList reached = workspace.listReachedFaults(workspace.deriveRun(classes.nextSetBit(0)), site);
-        reached.removeAll(drops);
-        drops.addAll(reached);
-        return drops;
+        return Route.unionFaults(drops, nearby);
     }
 
     private Choices resolveChoices(Bound alarm) {
@@ -148,17 +186,17 @@ final class BranchAndBound {
     private boolean visitBranches(IntList faults, BitSet classes, int budget, IntList excluded) {
         for (int index = 0; index < faults.size() && !goal.isSatisfied(); index++) {
             int fault = faults.getInt(index);
-            if (workspace.getWorkCount() > workLimit) {
-                return false;
-            }
-            if (claimBranch()) {
+boolean finished = workspace.getWorkCount() <= workLimit;
+if (finished && claimBranch()) {
                 scenario.setInjected(fault, true);
-                boolean finished = visitSet(classes, budget - 1);
+                finished = visitSet(classes, budget - 1);
                 scenario.setInjected(fault, false);
-                if (!finished) {
-                    return false;
-                }
-            }
+}
+if (!finished) {
+int depth = scenario.getInjectedFaults().size();
+claimedCounts[depth] += (faults.size() - index - 1) / (depth < parts.size() ? parts.get(depth).getCount() : 1);
+return false;
+}
             excludeFault(fault, excluded);
         }
         return true;
@@ -167,14 +205,21 @@ final class BranchAndBound {
     /** Counts the next branch, and returns whether it belongs to this job's part. */
     private boolean claimBranch() {
         int depth = scenario.getInjectedFaults().size();
-        if (depth == 0) {
-            secondBranchCount = firstBranchCount;
-            return firstBranchCount++ % Math.min(part.getCount(), FIRST_LEVEL_PARTS)
-                    == part.getIndex() % FIRST_LEVEL_PARTS;
+        int ordinal = ordinals[depth]++;
+        // Jobs that share this branch skip different ones before it, so the count below starts from a common value.
+        ordinals[depth + 1] = ordinal;
+        boolean isClaimed = depth >= parts.size() || WitnessPlanner.contains(parts.get(depth), ordinal);
+        claimedCounts[depth] += isClaimed ? 1 : 0;
+        return isClaimed;
+    }
+
+    /** Returns the least depth at which this job has had many branches, or has many left. */
+    private int chooseSplitDepth() {
+        int depth = 0;
+        while (depth < claimedCounts.length - 1 && claimedCounts[depth] < MIN_BRANCHES_TO_SPLIT) {
+            depth++;
         }
-        return depth > 1
-                || secondBranchCount++ % Math.max(1, part.getCount() / FIRST_LEVEL_PARTS)
-                        == part.getIndex() / FIRST_LEVEL_PARTS;
+        return depth;
     }
 
     private void excludeFault(int fault, IntList excluded) {

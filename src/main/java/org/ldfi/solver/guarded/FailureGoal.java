@@ -40,7 +40,7 @@ final class FailureGoal implements Goal {
             return false;
         }
         goal.addDerivedSets(answer);
-        if (job.getBranches().getIndex() == 0) {
+        if (job.getBranchesList().stream().allMatch(part -> part.getIndex() == 0)) {
             workspace.incompleteRuns.getRuns().forEach((key, run) -> goal.addIncompleteRun(key, run, answer));
         }
         return true;
@@ -48,6 +48,8 @@ final class FailureGoal implements Goal {
 
     @Override
     public @Nullable Bound findAlarm(int budget) {
+
+
         Bound[] bounds = workspace.evaluator.boundRule(workspace.graph.getRoot(), workspace.sites.getRoot(), 0, budget);
         return Goal.findCheapest(
                 bounds,

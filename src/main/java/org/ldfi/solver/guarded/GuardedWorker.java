@@ -88,7 +88,7 @@ public final class GuardedWorker implements StrategyWorker {
                 } else if (job.getKind() != JobKind.ENUMERATE) {
                     findWitnesses(workspace, job, answer);
                 } else if (!FailureGoal.enumerateSets(workspace, job, answer)) {
-                    return JobAnswer.newBuilder().setUnfinished(true).build();
+                    return JobAnswer.newBuilder().setUnfinished(true).setSplitDepth(workspace.splitDepth).build();
                 }
             }
         } catch (BrokenPromiseException exception) {
@@ -107,7 +107,7 @@ public final class GuardedWorker implements StrategyWorker {
                         ? LongList.of()
                         : HypothesisGoal.searchRules(workspace, job, candidates);
         answer.message
-                .addAllUnfinishedRuleKeys(unfinishedKeys)
+                .addAllUnfinishedRuleKeys(unfinishedKeys).setSplitDepth(Math.max(answer.message.getSplitDepth(), workspace.splitDepth))
                 .setUnfinished(answer.message.getUnfinishedRuleKeysCount() > 0)
                 .setCandidateCount(answer.message.getCandidateCount()
                         + candidates.getCandidates().size());

@@ -59,6 +59,8 @@ final class HypothesisGoal implements Goal {
                 workspace.scenario.replaceInjected(IntList.of());
                 workspace.selectClasses(workspace.getAllClasses());
 
+
+
                 if (!goal.isSatisfied() && !goal.searchRule(job)) {
                     unfinishedKeys.add(rule.key);
                 }
@@ -92,6 +94,8 @@ final class HypothesisGoal implements Goal {
 
     @Override
     public @Nullable Bound findAlarm(int budget) {
+
+
 
         // Without injected drops, a handler behaves alike at all its sites, so it can be bounded without its callers.
         if (!handler.contextual

@@ -18,7 +18,7 @@ import org.ldfi.solver.guarded.proto.Part;
 final class JobBatch {
     private static final int JOB_PRIORITY = -1;
     private static final int MAX_SPLIT_FACTOR = 32;
-    private static final int MAX_BRANCH_PARTS = 4096;
+    private static final int PARTS_PER_WORKER = 16;
     private static final long MAX_WORK_LIMIT = Long.MAX_VALUE / 64;
 
     private final StrategyContext context;
@@ -37,7 +37,7 @@ final class JobBatch {
         for (int index = 0; index < partCount; index++) {
             openJob(template.toBuilder()
                     .setRules(createPart(index, partCount))
-                    .setBranches(createPart(0, 1))
+                    
                     .setRandomSeed(Keys.combine(template.getRandomSeed(), index))
                     .build());
         }
@@ -76,7 +76,7 @@ final class JobBatch {
             answers.add(answer);
         }
         if (answer.getUnfinished()) {
-            splitJob(job, answer.getUnfinishedRuleKeysList().stream().distinct().toList());
+            splitJob(job, answer.getUnfinishedRuleKeysList().stream().distinct().toList(), answer.getSplitDepth());
         }
         if (getKind() == JobKind.PROVE && candidateCount > 0) {
             cancelJobs();
@@ -94,7 +94,7 @@ final class JobBatch {
         openJobs.clear();
     }
 
-    private void splitJob(Job job, List<Long> ruleKeys) {
+    private void splitJob(Job job, List<Long> ruleKeys, int splitDepth) {
         Job.Builder retry = job.toBuilder().setWorkLimit(Math.min(MAX_WORK_LIMIT, 8 * job.getWorkLimit()));
         if (job.getRuleKeysCount() != 1 && !ruleKeys.isEmpty()) {
             int jobCount = Math.min(
@@ -106,14 +106,15 @@ final class JobBatch {
             }
             return;
         }
-        Part part = job.getBranches();
-        int partLimit = Math.min(MAX_BRANCH_PARTS, Integer.highestOneBit(16 * workerCount));
-        int factor = Math.min(
-                Math.min(MAX_SPLIT_FACTOR, Integer.highestOneBit(2 * workerCount)), partLimit / part.getCount());
+        while (retry.getBranchesCount() <= splitDepth) {
+            retry.addBranches(createPart(0, 1));
+        }
+        Part part = retry.getBranches(splitDepth);
+        int partCount = job.getBranchesList().stream().mapToInt(Part::getCount).reduce(1, Math::multiplyExact);
+        int factor = Math.max(1, Math.min(Math.min(MAX_SPLIT_FACTOR, workerCount), PARTS_PER_WORKER * workerCount / partCount));
         for (int index = 0; index < factor; index++) {
-            deferredJobs.add(
-                    retry.setBranches(createPart(part.getIndex() + index * part.getCount(), factor * part.getCount()))
-                            .build());
+            Part smaller = createPart(part.getIndex() + index * part.getCount(), factor * part.getCount());
+            deferredJobs.add(retry.setBranches(splitDepth, smaller).build());
         }
     }
 

@@ -13,9 +13,11 @@ final class JobPlanner {
     /** Below this cost of an experiment, packing takes more solver time than it saves. */
     private static final double MIN_PACKED_EXPERIMENT_MS = 1;
 
-    private static final int STATES_PER_JOB = 1000;
+    /** Keeps the work limit of a small graph above the cost of starting a job. */
+private static final int MIN_STATE_COUNT = 5000;
+private static final int STATES_PER_JOB = 1000;
     private static final int MAX_RULE_PARTS = Integer.getInteger("parts", 8);
-    private static final long GOAL_WORK_PER_STATE = Long.getLong("gw", 10);
+    private static final long GOAL_WORK_PER_STATE = Long.getLong("gw", 60);
     private static final long ENUMERATION_WORK_PER_STATE = 200;
 
     private final SearchOptions options;
@@ -66,7 +68,7 @@ final class JobPlanner {
                 .setRunCount(runCount)
                 .setAllowsLargeWitnesses(kind == JobKind.GATHER && runCount > 0)
                 .setWorkLimit(
-                        (1 + ledger.getStateCount()) * (isByRule ? GOAL_WORK_PER_STATE : ENUMERATION_WORK_PER_STATE))
+                        (MIN_STATE_COUNT + ledger.getStateCount()) * (isByRule ? GOAL_WORK_PER_STATE : ENUMERATION_WORK_PER_STATE))
                 .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++))
                 .build();
         return new JobBatch(context, options.workerCount(), template, partCount);

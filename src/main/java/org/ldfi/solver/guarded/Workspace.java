@@ -42,7 +42,10 @@ final class Workspace {
     final IncompleteRuns incompleteRuns;
 
     final RequestGroups requestGroups;
-    private final Deriver deriver;
+    /** The depth at which the last unfinished search is best divided. */
+int splitDepth;
+
+private final Deriver deriver;
     private final Deriver predictor;
     private final List<long[]> attributesByClass = new ArrayList<>();
 
