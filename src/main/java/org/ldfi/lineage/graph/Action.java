@@ -1,16 +1,26 @@
 package org.ldfi.lineage.graph;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a rule does in one state. */
 public sealed interface Action {
     /**
      * Starts {@code children} and continues by their results.
      *
-     * @param timed whether this is one child of an opaque span. Its offset then counts from the span's start, and
+     * @param timing set if this is one child of an opaque span. Its offset then counts from the span's start, and
      *     its duration is part of the guard.
      */
-    record Stage(int number, List<ChildSpec> children, boolean timed) implements Action {}
+    record Stage(
+            int number, List<ChildSpec> children, @Nullable Timing timing) implements Action {}
+
+    /**
+     * What precedes one child of an opaque span.
+     *
+     * @param pastKey a hash of the children that have ended when it starts
+     * @param previousEndMs when the child that started before it ends, from the span's start
+     */
+    record Timing(long pastKey, long previousEndMs) {}
 
     /** Ends the span, {@code tailMs} after its last stage, or after its start if it is opaque. */
     record End(String result, long tailMs) implements Action {}

@@ -16,8 +16,9 @@ public final class ActionCodec {
     static ActionMessage encodeAction(Action action) {
         ActionMessage.Builder message = ActionMessage.newBuilder();
         if (action instanceof Action.Stage stage) {
-            ActionMessage.Stage.Builder builder =
-                    message.getStageBuilder().setNumber(stage.number()).setTimed(stage.timed());
+            ActionMessage.Stage.Builder builder = message.getStageBuilder().setNumber(stage.number());
+            Optional.ofNullable(stage.timing())
+                    .ifPresent(timing -> builder.setPastKey(timing.pastKey()).setPreviousEndMs(timing.previousEndMs()));
             stage.children().forEach(child -> builder.addChildren(encodeChild(child)));
         } else if (action instanceof Action.End end) {
             message.getEndBuilder().setResult(end.result()).setTailMs(end.tailMs());
@@ -34,7 +35,11 @@ public final class ActionCodec {
                 new Action.Stage(
                         message.getStage().getNumber(),
                         decodeChildren(message.getStage().getChildrenList()),
-                        message.getStage().getTimed());
+                        message.getStage().hasPastKey()
+                                ? new Action.Timing(
+                                        message.getStage().getPastKey(),
+                                        message.getStage().getPreviousEndMs())
+                                : null);
             case END ->
                 new Action.End(message.getEnd().getResult(), message.getEnd().getTailMs());
             case SELECT_BY_CONTEXT -> new Action.SelectByContext();

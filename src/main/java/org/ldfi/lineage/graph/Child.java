@@ -14,11 +14,6 @@ public abstract sealed class Child {
         this.slotKey = spec.getSlotKey();
     }
 
-    /** Returns the context of a child of the state {@code stateKey}, given the context of the state's rule. */
-    public static long extendContext(long context, long stateKey) {
-        return context * 0x9E3779B97F4A7C15L + stateKey;
-    }
-
     /** A span that follows a rule. */
     public static final class Internal extends Child {
         public final Rule rule;

@@ -38,6 +38,9 @@ public final class Derivation {
     /** Whether a hypothesis is reached in this span or below it. */
     public final boolean undetermined;
 
+    /** The number of spans. An attempt that leads to a hypothesis counts twice, because it may be retried. */
+    public final float spanCount;
+
     /** Filters of the counters that are added to, tested, and tested as true, in this span or below it. */
     final long addFilter;
 
@@ -51,11 +54,13 @@ public final class Derivation {
         this.hypothesis = hypothesis;
         this.finalState = finalState;
         boolean anyHypothesis = hypothesis != null;
+        float count = 1;
         long adds = 0;
         long tests = 0;
         long trueTests = 0;
         for (Step step : steps) {
             anyHypothesis |= step.run.undetermined;
+            count += step.run.spanCount * (hypothesis != null && step.child instanceof Child.Rpc ? 2 : 1);
             adds |= step.run.addFilter;
             tests |= step.run.testFilter;
             trueTests |= step.run.trueFilter;
@@ -67,6 +72,7 @@ public final class Derivation {
             }
         }
         undetermined = anyHypothesis;
+        spanCount = count;
         addFilter = adds;
         testFilter = tests;
         trueFilter = trueTests;

@@ -21,6 +21,7 @@ public final class Deriver {
     }
 
     private static final int MAX_ITERATIONS = 1000;
+    private static final int WORK_PER_RULE = 4;
     private static final Derivation ADDED = Derivation.createLeaf(ResultTable.OK, 0);
     private static final Derivation TRUE = Derivation.createLeaf(ResultTable.TRUE, 0);
     private static final Derivation FALSE = Derivation.createLeaf(ResultTable.FALSE, 0);
@@ -31,7 +32,6 @@ public final class Deriver {
     private final CounterHistory history;
     private final RuleCache<Derivation> cache;
     private final List<Derivation.Step> stepStack = new ArrayList<>();
-    private long workCount;
 
     public Deriver(Scenario scenario, AtHypothesis atHypothesis) {
         this.scenario = scenario;
@@ -39,11 +39,6 @@ public final class Deriver {
         this.atHypothesis = atHypothesis;
         history = new CounterHistory(graph.getCounters());
         cache = new RuleCache<>(20_000 + 2 * graph.getRules().size());
-    }
-
-    /** Returns the number of rules derived so far, which measures effort without a clock. */
-    public long getWorkCount() {
-        return workCount;
     }
 
     /** Derives the run of the injected faults. Every attribute test must be decided. */
@@ -66,7 +61,7 @@ public final class Deriver {
         long inputHash = scenario.hashInjections(rule, site, context);
         Derivation run = cache.get(rule, inputHash);
         if (run == null || !history.agreesWith(run, startMs)) {
-            workCount++;
+            scenario.getMeter().addWork(WORK_PER_RULE);
             run = followAlternatives(rule, site, context, startMs);
             cache.put(rule, inputHash, run);
         }
@@ -78,12 +73,13 @@ public final class Deriver {
         State state = rule.initialState;
         Derivation.Hypothesis hypothesis = state == null ? new Derivation.Hypothesis(rule.key, rule, 0) : null;
         long stageStartMs = 0;
+        long knownUntilMs = Long.MAX_VALUE;
         while (state != null && !(state.action instanceof Action.End)) {
             long guard = state.action instanceof Action.SelectByContext ? context : 0;
             long stageEndMs = stageStartMs;
             for (Child child : state.children) {
                 long offsetMs = stageStartMs + child.spec.offsetMs();
-                Derivation run = deriveChild(child, site, Child.extendContext(context, state.key), startMs + offsetMs);
+                Derivation run = deriveChild(child, site, state.extendContext(context), startMs + offsetMs);
                 stepStack.add(new Derivation.Step(child, state, offsetMs, run));
                 stageEndMs = Math.max(stageEndMs, offsetMs + run.durationMs);
                 if (run.result != Derivation.UNKNOWN) {
@@ -91,17 +87,25 @@ public final class Deriver {
                             graph.getResults().getGuardTerm(child, run.result) + (state.isTimed() ? run.durationMs : 0);
                 }
             }
-            State successor = state.getSuccessor(guard);
             boolean ended = stageEndMs < Derivation.NEVER_MS;
+            State successor = ended ? state.getSuccessor(guard) : null;
             if (successor == null && ended && hypothesis == null) {
                 hypothesis = new Derivation.Hypothesis(Keys.getStateKey(state.key, guard), rule, stageEndMs);
             }
-            // The later children of an opaque span may start before this one ends, and their additions may matter.
-            if (successor == null && (rule.isOpaque() || (ended && atHypothesis == AtHypothesis.GUESS))) {
+            if (successor == null && ended && atHypothesis == AtHypothesis.GUESS) {
                 successor = state.getFirstSuccessor();
+            } else if (successor == null && state.isTimed()) {
+                // A child that starts while this one runs does not depend on its outcome, and may add to a counter.
+                successor = state.findLatestSuccessor();
+                knownUntilMs = Math.min(
+                        knownUntilMs, successor == null ? 0 : Math.min(stageEndMs, successor.getPreviousEndMs()));
             }
             stageStartMs = state.isTimed() ? 0 : stageEndMs;
-            state = ended || state.isTimed() ? successor : null;
+            boolean isKnown = knownUntilMs == Long.MAX_VALUE
+                    || (successor != null
+                            && successor.isTimed()
+                            && successor.children[0].spec.offsetMs() < knownUntilMs);
+            state = isKnown ? successor : null;
         }
         Derivation.Step[] steps = popSteps(firstStep);
         return state != null && state.action instanceof Action.End end

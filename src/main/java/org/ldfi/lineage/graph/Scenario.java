@@ -16,6 +16,7 @@ import org.ldfi.model.SpanKind;
 public final class Scenario {
     private final LineageGraph graph;
     private final SiteTree sites;
+    private final WorkMeter meter = new WorkMeter();
     private final IntArrayList injectedFaults = new IntArrayList();
     private final IntList attributeVariables = new IntArrayList();
     private final long[] on;
@@ -44,6 +45,10 @@ public final class Scenario {
 
     public LineageGraph getGraph() {
         return graph;
+    }
+
+    public WorkMeter getMeter() {
+        return meter;
     }
 
     public SiteTree getSites() {

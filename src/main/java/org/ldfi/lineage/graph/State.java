@@ -3,6 +3,8 @@ package org.ldfi.lineage.graph;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A rule after one history of child results. */
@@ -41,7 +43,31 @@ public final class State {
     }
 
     public boolean isTimed() {
-        return action instanceof Action.Stage stage && stage.timed();
+        return action instanceof Action.Stage stage && stage.timing() != null;
+    }
+
+    /** Returns the context of this state's children, given that of its rule. It holds only what precedes them. */
+    public long extendContext(long context) {
+        return extendContext(context, key, action);
+    }
+
+    static long extendContext(long context, long stateKey, Action action) {
+        Action.Timing timing = action instanceof Action.Stage stage ? stage.timing() : null;
+        return context * 0x9E3779B97F4A7C15L + (timing == null ? stateKey : timing.pastKey());
+    }
+
+    /** Returns the successor of a timed state that starts a further child and in which this child ended last. */
+    @Nullable
+    State findLatestSuccessor() {
+        return getSuccessors().values().stream()
+                .filter(State::isTimed)
+                .max(Comparator.comparingLong(State::getPreviousEndMs))
+                .orElse(null);
+    }
+
+    /** Requires a timed state. */
+    long getPreviousEndMs() {
+        return Objects.requireNonNull(((Action.Stage) action).timing()).previousEndMs();
     }
 
     void addSuccessor(long guard, State successor) {

@@ -54,11 +54,12 @@ final class TraceReducer {
                     index++) {
                 specs.add(describeChild(children.get(index), stageStartMs));
             }
-            sourceKey = addAlternative(span, sourceKey, guard, new Action.Stage(number, specs, false));
+            Action stage = new Action.Stage(number, specs, null);
+            sourceKey = addAlternative(span, sourceKey, guard, stage);
             guard = 0;
             for (ChildSpec spec : specs) {
                 TraceNode child = children.get(first++);
-                reduceChild(child, spec, scope, Child.extendContext(context, sourceKey));
+                reduceChild(child, spec, scope, State.extendContext(context, sourceKey, stage));
                 guard += Keys.getGuardTerm(spec.getSlotKey(), Keys.hashText(child.getResult()));
                 stageStartMs = Math.max(stageStartMs, child.getEndMs());
             }
@@ -78,12 +79,23 @@ final class TraceReducer {
         children.sort(CAUSAL_ORDER);
         long sourceKey = addAlternative(span, 0, scope.key(), new Action.SelectByContext());
         long guard = context;
-        for (TraceNode child : children) {
+        long[] guards = new long[children.size()];
+        for (int index = 0; index < children.size(); index++) {
+            TraceNode child = children.get(index);
+            long pastKey = scope.key();
+            for (int earlier = 0; earlier < index; earlier++) {
+                pastKey += children.get(earlier).getEndMs() <= child.getStartMs()
+                        ? Keys.combine(guards[earlier], earlier)
+                        : 0;
+            }
+            long previousEndMs = index == 0 ? 0 : children.get(index - 1).getEndMs() - span.getStartMs();
             ChildSpec spec = describeChild(child, span.getStartMs());
-            sourceKey = addAlternative(span, sourceKey, guard, new Action.Stage(child.getStage(), List.of(spec), true));
-            reduceChild(child, spec, scope, Child.extendContext(context, sourceKey));
+            Action stage = new Action.Stage(child.getStage(), List.of(spec), new Action.Timing(pastKey, previousEndMs));
+            sourceKey = addAlternative(span, sourceKey, guard, stage);
+            reduceChild(child, spec, scope, State.extendContext(context, sourceKey, stage));
             guard = Keys.getGuardTerm(spec.getSlotKey(), Keys.hashText(child.getResult()))
                     + (child.getEndMs() - child.getStartMs());
+            guards[index] = guard;
         }
         addAlternative(span, sourceKey, guard, new Action.End(span.getResult(), span.getEndMs() - span.getStartMs()));
     }

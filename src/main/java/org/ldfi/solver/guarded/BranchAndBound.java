@@ -1,7 +1,9 @@
 package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,8 +30,8 @@ final class BranchAndBound {
     private static final int MIN_BRANCHES_TO_SPLIT = 6;
 
     private static final int MAX_UNRANKED_FAULTS = Integer.getInteger("unranked", 8);
-private static final int WORK_PER_DERIVATION = Integer.getInteger("wpd", 100);
-    /** The cost of tracking a second counter, in sets times faults reached, and the factor for each further one. */
+    private static final int WORK_PER_DERIVATION = Integer.getInteger("wpd", 100);
+    /** The cost of tracking a second counter, in sets times spans, and the factor for each further one. */
     private static final double SECOND_COUNTER_COST = 2e5;
 
     private static final double FURTHER_COUNTER_FACTOR = 10;
@@ -40,16 +42,16 @@ private static final int WORK_PER_DERIVATION = Integer.getInteger("wpd", 100);
     private final List<Part> parts;
     private final long workLimit;
     private final int[] ordinals;
-private final int[] claimedCounts;
+    private final int[] claimedCounts;
 
     private BranchAndBound(Workspace workspace, Goal goal, Job job) {
         this.workspace = workspace;
         this.scenario = workspace.scenario;
         this.goal = goal;
         parts = job.getBranchesList();
-ordinals = new int[job.getSize() + 1];
-claimedCounts = new int[job.getSize()];
-        workLimit = workspace.getWorkCount() + job.getWorkLimit();
+        ordinals = new int[job.getSize() + 1];
+        claimedCounts = new int[job.getSize()];
+        workLimit = workspace.usesBounds ? workspace.getWorkCount() + job.getWorkLimit() : Long.MAX_VALUE;
     }
 
     /** Searches the job's part of the tree, and returns false if it stopped at the job's work limit. */
@@ -57,8 +59,10 @@ claimedCounts = new int[job.getSize()];
         BranchAndBound search = new BranchAndBound(workspace, goal, job);
         workspace.scenario.replaceInjected(IntList.of());
         boolean finished = search.visitSet(workspace.getAllClasses(), job.getSize());
-if (!finished) { workspace.splitDepth = search.chooseSplitDepth(); }
-return finished;
+        if (!finished) {
+            workspace.splitDepth = search.chooseSplitDepth();
+        }
+        return finished;
     }
 
     private boolean visitSet(BitSet classes, int budget) {
@@ -85,7 +89,9 @@ return finished;
                     .filter(fault -> workspace.isCrash(fault) && scenario.isUndecided(fault))
                     .forEach(fault -> excludeFault(fault, excluded));
         }
-        boolean finished = clearAlarms(classes, budget, excluded, tracked);
+        boolean finished = workspace.usesBounds
+                ? clearAlarms(classes, budget, excluded, tracked)
+                : visitAllBranches(classes, budget, excluded);
         excluded.forEach(fault -> scenario.setExcluded(fault, false));
         tracked.forEach(counter -> scenario.setTracked(counter, false));
         return finished;
@@ -93,21 +99,23 @@ return finished;
 
     private boolean clearAlarms(BitSet classes, int budget, IntList excluded, List<Counter> tracked) {
         // The work depends on the caches, so it may guide only those branches that no other job has to count alike.
-boolean mayWiden = budget == 1 && scenario.getInjectedFaults().size() >= parts.size();
-long alarmWork = 0;
-boolean isFirstAlarm = true;
+        boolean mayWiden = budget == 1 && scenario.getInjectedFaults().size() >= parts.size();
+        long alarmWork = 0;
+        boolean isFirstAlarm = true;
         while (!goal.isSatisfied()) {
             workspace.selectClasses(classes);
             long workBefore = workspace.getWorkCount();
-Bound alarm = goal.findAlarm(budget);
-alarmWork += mayWiden && !isFirstAlarm ? workspace.getWorkCount() - workBefore : 0;
-isFirstAlarm = alarm != null && alarm.getCost() == 0;
+            Bound alarm = goal.findAlarm(budget);
+            alarmWork += mayWiden && !isFirstAlarm ? workspace.getWorkCount() - workBefore : 0;
+            isFirstAlarm = alarm != null && alarm.getCost() == 0;
             if (alarm == null) {
                 break;
             } else if (alarm.getCost() > 0) {
                 // Shared faults come first: there are few, and the bounds are nearly exact once they are decided.
                 long spareCount = alarmWork / ((long) WORK_PER_DERIVATION * classes.cardinality());
-                IntList faults = alarm.getSharedCount() > 0 ? chooseSharedFaults(alarm) : chooseDrops(alarm, classes, spareCount);
+                IntList faults = alarm.getSharedCount() > 0
+                        ? chooseSharedFaults(alarm)
+                        : chooseDrops(alarm, classes, spareCount);
                 if (!visitBranches(faults, classes, budget, excluded)) {
                     return false;
                 }
@@ -116,16 +124,14 @@ isFirstAlarm = alarm != null && alarm.getCost() == 0;
             // The injected set passes, so the bounds are too coarse.
             Refinement refinement =
                     new Refinement(workspace, classes, resolveChoices(alarm).assumptions());
-            Counter counter =
-                    isTrackingCheaper(classes, budget) ? refinement.chooseCounter() : null;
+            Counter counter = isTrackingCheaper(classes, budget) ? refinement.chooseCounter() : null;
             if (counter != null) {
                 scenario.setTracked(counter, true);
                 tracked.add(counter);
             } else if (classes.cardinality() > 1) {
                 return refinement.splitClasses().stream().allMatch(half -> visitSupersets(half, budget));
             } else {
-                IntList reached = listReachedFaults(classes, workspace.sites.getRoot());
-                return visitBranches(reached, classes, budget, excluded);
+                return visitAllBranches(classes, budget, excluded);
             }
         }
         return true;
@@ -136,12 +142,9 @@ isFirstAlarm = alarm != null && alarm.getCost() == 0;
         if (scenario.getTrackedCount() == 0) {
             return true;
         }
-        int faultCount = listReachedFaults(classes, workspace.sites.getRoot()).size();
-        double setCount = 1;
-        for (int size = 1; size <= budget; size++) {
-            setCount *= (double) faultCount / size;
-        }
-        return SECOND_COUNTER_COST * Math.pow(FURTHER_COUNTER_FACTOR, scenario.getTrackedCount() - 1.0) < setCount * faultCount;
+        Derivation run = workspace.deriveRun(classes.nextSetBit(0));
+        return SECOND_COUNTER_COST * Math.pow(FURTHER_COUNTER_FACTOR, scenario.getTrackedCount() - 1.0)
+                < workspace.estimateSupersetCount(run, budget) * run.spanCount;
     }
 
     private IntList listReachedFaults(BitSet classes, Site top) {
@@ -183,20 +186,30 @@ isFirstAlarm = alarm != null && alarm.getCost() == 0;
         return Choices.resolve(alarm.getWitness(), workspace.sites.getRoot(), workspace.sites);
     }
 
+    /** A superset whose run differs from the injected set's holds a fault that this run reaches. */
+    private boolean visitAllBranches(BitSet classes, int budget, IntList excluded) {
+        IntSet reached = new IntLinkedOpenHashSet();
+        classes.stream()
+                .forEach(classIndex -> reached.addAll(
+                        workspace.listReachedFaults(workspace.deriveRun(classIndex), workspace.sites.getRoot())));
+        return visitBranches(new IntArrayList(reached), classes, budget, excluded);
+    }
+
     private boolean visitBranches(IntList faults, BitSet classes, int budget, IntList excluded) {
         for (int index = 0; index < faults.size() && !goal.isSatisfied(); index++) {
             int fault = faults.getInt(index);
-boolean finished = workspace.getWorkCount() <= workLimit;
-if (finished && claimBranch()) {
+            boolean finished = workspace.getWorkCount() <= workLimit;
+            if (finished && claimBranch()) {
                 scenario.setInjected(fault, true);
                 finished = visitSet(classes, budget - 1);
                 scenario.setInjected(fault, false);
-}
-if (!finished) {
-int depth = scenario.getInjectedFaults().size();
-claimedCounts[depth] += (faults.size() - index - 1) / (depth < parts.size() ? parts.get(depth).getCount() : 1);
-return false;
-}
+            }
+            if (!finished) {
+                int depth = scenario.getInjectedFaults().size();
+                claimedCounts[depth] += (faults.size() - index - 1)
+                        / (depth < parts.size() ? parts.get(depth).getCount() : 1);
+                return false;
+            }
             excludeFault(fault, excluded);
         }
         return true;
@@ -208,7 +221,7 @@ return false;
         int ordinal = ordinals[depth]++;
         // Jobs that share this branch skip different ones before it, so the count below starts from a common value.
         ordinals[depth + 1] = ordinal;
-        boolean isClaimed = depth >= parts.size() || WitnessPlanner.contains(parts.get(depth), ordinal);
+        boolean isClaimed = depth >= parts.size() || Parts.contains(parts.get(depth), ordinal);
         claimedCounts[depth] += isClaimed ? 1 : 0;
         return isClaimed;
     }

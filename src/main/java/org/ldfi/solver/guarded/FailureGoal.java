@@ -49,7 +49,6 @@ final class FailureGoal implements Goal {
     @Override
     public @Nullable Bound findAlarm(int budget) {
 
-
         Bound[] bounds = workspace.evaluator.boundRule(workspace.graph.getRoot(), workspace.sites.getRoot(), 0, budget);
         return Goal.findCheapest(
                 bounds,

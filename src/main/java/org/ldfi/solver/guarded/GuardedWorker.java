@@ -1,13 +1,9 @@
 package org.ldfi.solver.guarded;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
-import org.ldfi.lineage.graph.BrokenPromiseException;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.model.Evidence;
@@ -18,8 +14,6 @@ import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyWorker;
 import org.ldfi.solver.guarded.proto.Job;
-import org.ldfi.solver.guarded.proto.JobAnswer;
-import org.ldfi.solver.guarded.proto.JobKind;
 
 /** The worker's half of the guarded search: it reduces traces and solves jobs against its copy of the lineage. */
 public final class GuardedWorker implements StrategyWorker {
@@ -62,8 +56,9 @@ public final class GuardedWorker implements StrategyWorker {
 
     @Override
     public ByteString solveJob(ByteString job) {
-        return readLineage(
-                () -> solveDomains(SolverCodec.parseMessage(Job.parser(), job)).toByteString());
+        return readLineage(() -> new JobSolver(options, requestGroups, SolverCodec.parseMessage(Job.parser(), job))
+                .solveDomains(lineage.listDomains())
+                .toByteString());
     }
 
     private ByteString readLineage(Supplier<ByteString> reader) {
@@ -72,55 +67,6 @@ public final class GuardedWorker implements StrategyWorker {
             return reader.get();
         } finally {
             lock.readLock().unlock();
-        }
-    }
-
-    private JobAnswer solveDomains(Job job) {
-        AnswerBuilder answer = new AnswerBuilder();
-        List<Lineage.Domain> domains = lineage.listDomains();
-        SplittableRandom random = new SplittableRandom(job.getRandomSeed());
-        try {
-            for (int index = 0; index < domains.size(); index++) {
-                Workspace workspace = new Workspace(options, requestGroups, domains.get(index));
-                if (job.getKind() == JobKind.AUDIT) {
-                    int count = (job.getRunCount() + index) / domains.size();
-                    AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
-                } else if (job.getKind() != JobKind.ENUMERATE) {
-                    findWitnesses(workspace, job, answer);
-                } else if (!FailureGoal.enumerateSets(workspace, job, answer)) {
-                    return JobAnswer.newBuilder().setUnfinished(true).setSplitDepth(workspace.splitDepth).build();
-                }
-            }
-        } catch (BrokenPromiseException exception) {
-            answer.message.setBrokenPromise(String.valueOf(exception.getMessage()));
-        }
-        return answer.message.build();
-    }
-
-    private static void findWitnesses(Workspace workspace, Job job, AnswerBuilder answer) {
-        CandidateSet candidates = new CandidateSet(workspace, job.getRunCount() > 0);
-        if (job.getRuleKeysCount() == 0) {
-            WitnessPlanner.planWitnesses(workspace, job, candidates);
-        }
-        LongList unfinishedKeys =
-                job.getRunCount() > 0 && candidates.getCandidates().size() > Integer.getInteger("skip", 20)
-                        ? LongList.of()
-                        : HypothesisGoal.searchRules(workspace, job, candidates);
-        answer.message
-                .addAllUnfinishedRuleKeys(unfinishedKeys).setSplitDepth(Math.max(answer.message.getSplitDepth(), workspace.splitDepth))
-                .setUnfinished(answer.message.getUnfinishedRuleKeysCount() > 0)
-                .setCandidateCount(answer.message.getCandidateCount()
-                        + candidates.getCandidates().size());
-        if (job.getKind() == JobKind.GATHER) {
-            for (Packer.Pack pack : Packer.packCandidates(workspace, job, candidates.getCandidates())) {
-                for (int request :
-                        workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
-                    answer.addRun(workspace, request, pack.faults)
-                            .setSize(pack.size)
-                            .setPacked(pack.witnessCount > 1
-                                    || !workspace.isInScope(pack.faults, workspace.options.maxFaults()));
-                }
-            }
         }
     }
 }

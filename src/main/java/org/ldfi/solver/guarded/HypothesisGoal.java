@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -25,6 +24,8 @@ final class HypothesisGoal implements Goal {
     /** A search that other rules' hypotheses stop this often is left for the next round, which knows more. */
     private static final int BLOCKED_LIMIT = 64;
 
+    private static final int MAX_OWN_COUNTERS = 2;
+
     private final Workspace workspace;
     private final Rule rule;
     private final Rule handler;
@@ -39,7 +40,7 @@ final class HypothesisGoal implements Goal {
         this.workspace = workspace;
         this.rule = rule;
         handler = rule.getHandler();
-        ownCounters = rule.listTestedCounters();
+        ownCounters = rule.listTestedCounters().stream().limit(MAX_OWN_COUNTERS).toList();
         this.detachedSite = detachedSite;
         this.candidates = candidates;
         candidateLimit = limit;
@@ -47,19 +48,14 @@ final class HypothesisGoal implements Goal {
 
     /** Searches the job's rules, and returns the keys of those for which it reached the work limit. */
     static LongList searchRules(Workspace workspace, Job job, CandidateSet candidates) {
-        LongSet listedKeys = new LongOpenHashSet(job.getRuleKeysList());
         LongList unfinishedKeys = new LongArrayList();
         Site detachedSite = workspace.sites.createDetachedSite();
         int limit = job.getKind() == JobKind.PROVE ? 1 : Integer.MAX_VALUE;
         for (Rule rule : workspace.graph.getRules()) {
-            if (listedKeys.isEmpty()
-                    ? WitnessPlanner.contains(job.getRules(), rule.key)
-                    : listedKeys.contains(rule.key)) {
+            if (Parts.containsRule(job, rule)) {
                 HypothesisGoal goal = new HypothesisGoal(workspace, rule, detachedSite, candidates, limit);
                 workspace.scenario.replaceInjected(IntList.of());
                 workspace.selectClasses(workspace.getAllClasses());
-
-
 
                 if (!goal.isSatisfied() && !goal.searchRule(job)) {
                     unfinishedKeys.add(rule.key);
@@ -94,8 +90,6 @@ final class HypothesisGoal implements Goal {
 
     @Override
     public @Nullable Bound findAlarm(int budget) {
-
-
 
         // Without injected drops, a handler behaves alike at all its sites, so it can be bounded without its callers.
         if (!handler.contextual

@@ -36,8 +36,7 @@ final class JobBatch {
         this.template = template;
         for (int index = 0; index < partCount; index++) {
             openJob(template.toBuilder()
-                    .setRules(createPart(index, partCount))
-                    
+                    .setRules(Parts.createPart(index, partCount))
                     .setRandomSeed(Keys.combine(template.getRandomSeed(), index))
                     .build());
         }
@@ -107,22 +106,19 @@ final class JobBatch {
             return;
         }
         while (retry.getBranchesCount() <= splitDepth) {
-            retry.addBranches(createPart(0, 1));
+            retry.addBranches(Parts.createPart(0, 1));
         }
         Part part = retry.getBranches(splitDepth);
         int partCount = job.getBranchesList().stream().mapToInt(Part::getCount).reduce(1, Math::multiplyExact);
-        int factor = Math.max(1, Math.min(Math.min(MAX_SPLIT_FACTOR, workerCount), PARTS_PER_WORKER * workerCount / partCount));
+        int factor = Math.max(
+                1, Math.min(Math.min(MAX_SPLIT_FACTOR, workerCount), PARTS_PER_WORKER * workerCount / partCount));
         for (int index = 0; index < factor; index++) {
-            Part smaller = createPart(part.getIndex() + index * part.getCount(), factor * part.getCount());
+            Part smaller = Parts.createPart(part.getIndex() + index * part.getCount(), factor * part.getCount());
             deferredJobs.add(retry.setBranches(splitDepth, smaller).build());
         }
     }
 
     private void openJob(Job job) {
         openJobs.put(context.requestJob(job.toByteString(), JOB_PRIORITY), job);
-    }
-
-    private static Part createPart(int index, int count) {
-        return Part.newBuilder().setIndex(index).setCount(count).build();
     }
 }

@@ -14,8 +14,9 @@ final class JobPlanner {
     private static final double MIN_PACKED_EXPERIMENT_MS = 1;
 
     /** Keeps the work limit of a small graph above the cost of starting a job. */
-private static final int MIN_STATE_COUNT = 5000;
-private static final int STATES_PER_JOB = 1000;
+    private static final int MIN_STATE_COUNT = 5000;
+
+    private static final int STATES_PER_JOB = 1000;
     private static final int MAX_RULE_PARTS = Integer.getInteger("parts", 8);
     private static final long GOAL_WORK_PER_STATE = Long.getLong("gw", 60);
     private static final long ENUMERATION_WORK_PER_STATE = 200;
@@ -67,8 +68,8 @@ private static final int STATES_PER_JOB = 1000;
                 .setSize(size)
                 .setRunCount(runCount)
                 .setAllowsLargeWitnesses(kind == JobKind.GATHER && runCount > 0)
-                .setWorkLimit(
-                        (MIN_STATE_COUNT + ledger.getStateCount()) * (isByRule ? GOAL_WORK_PER_STATE : ENUMERATION_WORK_PER_STATE))
+                .setWorkLimit((MIN_STATE_COUNT + ledger.getStateCount())
+                        * (isByRule ? GOAL_WORK_PER_STATE : ENUMERATION_WORK_PER_STATE))
                 .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++))
                 .build();
         return new JobBatch(context, options.workerCount(), template, partCount);

@@ -37,17 +37,23 @@ final class Packer {
         }
     }
 
+    /** Retries of nested calls multiply, so a pack may have only this many times the spans of the fault-free run. */
+    private static final int MAX_SPAN_GROWTH = Integer.getInteger("growth", 8);
+
     private static final int MAX_TRIES = Integer.getInteger("tries", 24);
     private static final int MIN_WITNESSES_PER_PACK = Integer.getInteger("minw", 3);
 
     private final Workspace workspace;
     private final SplittableRandom random;
+    private final float maxSpanCount;
     private final List<Pack> packs = new ArrayList<>();
     private final LongSet claimed = new LongOpenHashSet();
 
     private Packer(Workspace workspace, long randomSeed) {
         this.workspace = workspace;
         random = new SplittableRandom(randomSeed);
+        workspace.scenario.replaceInjected(IntList.of());
+        maxSpanCount = MAX_SPAN_GROWTH * workspace.predictRun(0).spanCount;
     }
 
     /** Spreads {@code candidates} over about {@code job.run_count} packs, or gives each its own if that is 0. */
@@ -118,12 +124,13 @@ final class Packer {
         workspace.scenario.replaceInjected(faults);
         LongSet reached = new LongOpenHashSet();
         int packLimit = Integer.MAX_VALUE;
-        for (Derivation.Hypothesis hypothesis :
-                workspace.predictRun(pack.classIndex).listHypotheses()) {
+        Derivation run = workspace.predictRun(pack.classIndex);
+        for (Derivation.Hypothesis hypothesis : run.listHypotheses()) {
             reached.add(hypothesis.key());
             packLimit = Math.min(packLimit, workspace.incompleteRuns.getPackLimit(hypothesis.key()));
         }
-        boolean fits = reached.size() <= packLimit
+        boolean fits = run.spanCount <= maxSpanCount
+                && reached.size() <= packLimit
                 && candidate.claims().longStream().allMatch(key -> reached.contains(key) || claimed.contains(key))
                 && reached.containsAll(pack.claims);
         if (fits) {

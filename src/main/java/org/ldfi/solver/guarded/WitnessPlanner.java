@@ -9,7 +9,6 @@ import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.solver.guarded.bounds.TestResult;
 import org.ldfi.solver.guarded.proto.Job;
-import org.ldfi.solver.guarded.proto.Part;
 
 /**
  * Finds witnesses for most hypotheses without a search: it tries the route that the bounds propose, and adds faults
@@ -28,7 +27,7 @@ final class WitnessPlanner {
         routes = new RouteMap(
                 workspace,
                 job.getSize(),
-                (rule, key) -> contains(job.getRules(), key) || contains(job.getRules(), rule.key));
+                (rule, key) -> Parts.contains(job.getRules(), key) || Parts.contains(job.getRules(), rule.key));
     }
 
     /**
@@ -44,10 +43,6 @@ final class WitnessPlanner {
         }
     }
 
-    static boolean contains(Part part, long key) {
-        return Math.floorMod(key, part.getCount()) == part.getIndex();
-    }
-
     private void checkProposal(RouteMap.Proposal proposal, CandidateSet candidates) {
         long key = proposal.hypothesisKey();
         int classIndex = workspace.chooseClass(
@@ -60,8 +55,8 @@ final class WitnessPlanner {
         if (!candidates.isWorthRunning(classIndex, hypotheses)) {
             return;
         }
-        if (contains(job.getRules(), key)) {
-            hypotheses.removeIf(hypothesis -> !contains(job.getRules(), hypothesis.key()));
+        if (Parts.contains(job.getRules(), key)) {
+            hypotheses.removeIf(hypothesis -> !Parts.contains(job.getRules(), hypothesis.key()));
             candidates.addInjected(classIndex, hypotheses);
         } else {
             candidates.markWitnessed(key);

@@ -40,16 +40,19 @@ final class Workspace {
     final SiteTree sites;
     final BoundEvaluator evaluator;
     final IncompleteRuns incompleteRuns;
+    /** If false, searches derive every set that the runs reach. */
+    final boolean usesBounds;
 
     final RequestGroups requestGroups;
     /** The depth at which the last unfinished search is best divided. */
-int splitDepth;
+    int splitDepth;
 
-private final Deriver deriver;
+    private final Deriver deriver;
     private final Deriver predictor;
     private final List<long[]> attributesByClass = new ArrayList<>();
 
-    Workspace(SearchOptions options, RequestGroups requestGroups, Lineage.Domain domain) {
+    Workspace(SearchOptions options, RequestGroups requestGroups, Lineage.Domain domain, boolean usesBounds) {
+        this.usesBounds = usesBounds;
         this.requestGroups = requestGroups;
         this.options = options;
         this.domain = domain;
@@ -174,8 +177,18 @@ private final Deriver deriver;
         return new IntArrayList(faults);
     }
 
+    /** Estimates the number of sets that add up to {@code budget} faults to the injected ones in {@code run}. */
+    double estimateSupersetCount(Derivation run, int budget) {
+        int faultCount = listReachedFaults(run, sites.getRoot()).size();
+        double setCount = 1;
+        for (int size = 1; size <= budget; size++) {
+            setCount *= Math.max(1.0, (double) faultCount / size);
+        }
+        return setCount;
+    }
+
     long getWorkCount() {
-        return evaluator.getWorkCount() + 4 * deriver.getWorkCount();
+        return scenario.getMeter().getCount();
     }
 
     private void collectFaults(Derivation run, Site site, Site top, IntSet faults) {

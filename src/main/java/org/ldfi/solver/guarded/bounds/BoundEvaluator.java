@@ -45,7 +45,6 @@ public final class BoundEvaluator {
     private @Nullable Rule goalRule;
     private LongPredicate isGoalHypothesis = key -> false;
     private long goalVersion;
-    private long workCount;
 
     public BoundEvaluator(Scenario scenario) {
         this.scenario = scenario;
@@ -53,11 +52,6 @@ public final class BoundEvaluator {
         network = new NetworkBounds(scenario);
         cache = new RuleCache<>(10_000 + 4 * ruleCount);
         containsGoal = new boolean[ruleCount];
-    }
-
-    /** Returns the number of pairs of bounds combined so far, which measures effort without a clock. */
-    public long getWorkCount() {
-        return workCount;
     }
 
     /** Makes some hypotheses of {@code rule} the goal. Call it again when the predicate changes. */
@@ -103,7 +97,7 @@ public final class BoundEvaluator {
             Bound[] handler = network.mayRunHandler(rpc, attempt)
                     ? boundRule(rpc.handler.rule, attempt, rpc.getHandlerContext(context), budget)
                     : NONE;
-            workCount += handler.length;
+            scenario.getMeter().addWork(handler.length);
             return network.boundRpc(rpc, attempt, handler, budget);
         } else if (child instanceof Child.Deadline deadline) {
             return network.boundDeadline(deadline, boundChild(deadline.operand, site, context, budget), budget);
@@ -183,7 +177,7 @@ public final class BoundEvaluator {
                 stage = joinTerms(stage, getTerms(state, state.children[index], prefix));
             }
             Long2ObjectMap<BoundSet> prefixesByGuard = new Long2ObjectLinkedOpenHashMap<>(4);
-            workCount += (long) stage.length * prefix.length;
+            scenario.getMeter().addWork((long) stage.length * prefix.length);
             for (Bound ending : stage) {
                 BoundSet extended = ending.isUndetermined()
                         ? outcomes
@@ -203,7 +197,7 @@ public final class BoundEvaluator {
 
         private Bound[] joinTerms(Bound[] stage, Bound[] terms) {
             BoundSet joined = new BoundSet(budget);
-            workCount += (long) stage.length * terms.length;
+            scenario.getMeter().addWork((long) stage.length * terms.length);
             for (Bound left : stage) {
                 for (Bound right : terms) {
                     long tag = left.isUndetermined() || right.isUndetermined() ? Bound.UNKNOWN : left.tag + right.tag;
@@ -222,7 +216,7 @@ public final class BoundEvaluator {
                     started.events = term.events.endAt(0);
                 }
                 BoundSet joined = term.isUndetermined() ? outcomes : new BoundSet(budget);
-                workCount += prefix.length;
+                scenario.getMeter().addWork(prefix.length);
                 for (Bound bound : prefix) {
                     joined.addParallel(started.tag, bound, started);
                 }
@@ -248,7 +242,7 @@ public final class BoundEvaluator {
 
         /** Returns the bounds of {@code child}, counted from the start of its stage and tagged with guard terms. */
         private Bound[] getTerms(State state, Child child, Bound[] prefix) {
-            long childContext = Child.extendContext(context, state.key);
+            long childContext = state.extendContext(context);
             if (listener != null) {
                 listener.onChild(child, childContext, prefix);
             }

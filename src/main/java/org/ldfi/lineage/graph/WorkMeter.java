@@ -1,0 +1,43 @@
+package org.ldfi.lineage.graph;
+
+import java.util.concurrent.CancellationException;
+
+/** Counts the work of one thread without a clock, in units of about one combination of two bounds. */
+public final class WorkMeter {
+    /** The work has passed the limit. The objects that use the meter must then be discarded. */
+    public static final class LimitException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        LimitException(long limit) {
+            super("the work exceeds the limit " + limit);
+        }
+    }
+
+    private static final long INTERRUPT_CHECK_INTERVAL = 1 << 16;
+
+    private long count;
+    private long limit = Long.MAX_VALUE;
+    private long nextCheck;
+
+    public long getCount() {
+        return count;
+    }
+
+    public void setLimit(long newLimit) {
+        limit = newLimit;
+        nextCheck = 0;
+    }
+
+    /** @throws CancellationException if the thread is interrupted, because its job is no longer needed */
+    public void addWork(long amount) {
+        count += amount;
+        if (count >= nextCheck) {
+            nextCheck = Math.min(limit, count + INTERRUPT_CHECK_INTERVAL);
+            if (Thread.currentThread().isInterrupted()) {
+                throw new CancellationException("the solver job was interrupted");
+            } else if (count >= limit) {
+                throw new LimitException(limit);
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.ldfi.lineage.graph.BrokenPromiseException;
+import org.ldfi.lineage.graph.Lineage;
+import org.ldfi.lineage.graph.WorkMeter;
+import org.ldfi.solver.RequestGroups;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.guarded.proto.JobKind;
+
+/** Solves one job for each domain of the lineage. */
+final class JobSolver {
+    /** Past this work, deriving every set is no alternative to the bounds. */
+    private static final double MAX_EXHAUSTIVE_WORK = 1e8;
+
+    private static final double WORK_PER_SET = 60;
+    private static final long MIN_BOUNDS_WORK = 100_000;
+    /** With this many witnesses to pack, the searches wait for a later round, which knows more. */
+    private static final int SEARCH_DEFERRAL_COUNT = Integer.getInteger("skip", 20);
+
+    private final SearchOptions options;
+    private final RequestGroups requestGroups;
+    private final Job job;
+    private final AnswerBuilder answer = new AnswerBuilder();
+
+    JobSolver(SearchOptions options, RequestGroups requestGroups, Job job) {
+        this.options = options;
+        this.requestGroups = requestGroups;
+        this.job = job;
+    }
+
+    JobAnswer solveDomains(List<Lineage.Domain> domains) {
+        SplittableRandom random = new SplittableRandom(job.getRandomSeed());
+        try {
+            for (int index = 0; index < domains.size(); index++) {
+                Workspace workspace = new Workspace(options, requestGroups, domains.get(index), true);
+                if (job.getKind() == JobKind.AUDIT) {
+                    int count = (job.getRunCount() + index) / domains.size();
+                    AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
+                } else if (!solveDomain(workspace)) {
+                    return JobAnswer.newBuilder()
+                            .setUnfinished(true)
+                            .setSplitDepth(workspace.splitDepth)
+                            .build();
+                }
+            }
+        } catch (BrokenPromiseException exception) {
+            answer.message.setBrokenPromise(String.valueOf(exception.getMessage()));
+        }
+        return answer.message.build();
+    }
+
+    /**
+     * Returns false for an unfinished enumeration. The bounds of a small target with many counters can cost more than
+     * deriving all its sets, so they get as much work as that would take, and no more.
+     */
+    private boolean solveDomain(Workspace workspace) {
+        double exhaustiveWork = WORK_PER_SET
+                * workspace.domain.classes().size()
+                * workspace.estimateSupersetCount(workspace.deriveRun(0), job.getSize());
+        if (exhaustiveWork > MAX_EXHAUSTIVE_WORK || job.getBranchesCount() > 0) {
+            return searchWorkspace(workspace);
+        }
+        try {
+            workspace.scenario.getMeter().setLimit(MIN_BOUNDS_WORK + (long) exhaustiveWork);
+            return searchWorkspace(workspace);
+        } catch (WorkMeter.LimitException exception) {
+            return searchWorkspace(new Workspace(options, requestGroups, workspace.domain, false));
+        }
+    }
+
+    private boolean searchWorkspace(Workspace workspace) {
+        if (job.getKind() == JobKind.ENUMERATE) {
+            return FailureGoal.enumerateSets(workspace, job, answer);
+        }
+        CandidateSet candidates = new CandidateSet(workspace, job.getRunCount() > 0);
+        LongList unfinishedKeys = findWitnesses(workspace, candidates);
+        workspace.scenario.getMeter().setLimit(Long.MAX_VALUE);
+        answer.message
+                .addAllUnfinishedRuleKeys(unfinishedKeys)
+                .setUnfinished(answer.message.getUnfinishedRuleKeysCount() > 0)
+                .setSplitDepth(Math.max(answer.message.getSplitDepth(), workspace.splitDepth))
+                .setCandidateCount(answer.message.getCandidateCount()
+                        + candidates.getCandidates().size());
+        if (job.getKind() == JobKind.GATHER) {
+            Packer.packCandidates(workspace, job, candidates.getCandidates()).forEach(pack -> addRuns(workspace, pack));
+        }
+        return true;
+    }
+
+    /** Returns the keys of the rules whose searches are unfinished. */
+    private LongList findWitnesses(Workspace workspace, CandidateSet candidates) {
+        if (!workspace.usesBounds) {
+            BranchAndBound.search(workspace, new AnyHypothesisGoal(workspace, job, candidates), job);
+            return LongList.of();
+        }
+        if (job.getRuleKeysCount() == 0) {
+            WitnessPlanner.planWitnesses(workspace, job, candidates);
+        }
+        return job.getRunCount() > 0 && candidates.getCandidates().size() > SEARCH_DEFERRAL_COUNT
+                ? LongList.of()
+                : HypothesisGoal.searchRules(workspace, job, candidates);
+    }
+
+    private void addRuns(Workspace workspace, Packer.Pack pack) {
+        boolean isPacked = pack.witnessCount > 1 || !workspace.isInScope(pack.faults, options.maxFaults());
+        for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
+            answer.addRun(workspace, request, pack.faults).setSize(pack.size).setPacked(isPacked);
+        }
+    }
+}
