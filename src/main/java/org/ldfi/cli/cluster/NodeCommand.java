@@ -53,6 +53,8 @@ abstract class NodeCommand extends DirectoryCommand {
         System.getProperties().putIfAbsent(prefix + "showShortLogName", "true");
         System.getProperties().putIfAbsent(prefix + "log.org.ldfi", "info");
         System.getProperties().putIfAbsent(prefix + "log.org.apache.ratis", "warn");
+        // It warns ten times a second about a follower that is down.
+        System.getProperties().putIfAbsent(prefix + "log.org.apache.ratis.grpc.server.GrpcLogAppender", "error");
         Logger.getLogger("").setLevel(Level.WARNING);
     }
 

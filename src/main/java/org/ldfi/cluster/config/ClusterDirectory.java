@@ -86,7 +86,7 @@ public record ClusterDirectory(Path root) {
         return getLogDirectory().resolve(workerName + ".history.jsonl");
     }
 
-    /** Returns the directory for pid files and the class archive of local nodes. */
+    /** Returns the directory for pid files. */
     public Path getRunDirectory() {
         return root.resolve("run");
     }

@@ -126,7 +126,11 @@ public final class ClusterInspector {
 
     private void addWorkers(@Nullable ClusterStatus status) {
         Map<String, WorkerStatus> workers = new LinkedHashMap<>();
-        config.listWorkerNames().forEach(name -> workers.put(name, WorkerStatus.getDefaultInstance()));
+        // Workers on other machines may have names of their own.
+        boolean areAllKnown = status != null && status.getWorkersCount() >= config.workerCount();
+        config.listWorkerNames().stream()
+                .filter(name -> !areAllKnown || new PidFile(directory, name).exists())
+                .forEach(name -> workers.put(name, WorkerStatus.getDefaultInstance()));
         if (status != null) {
             status.getWorkersList().forEach(worker -> workers.put(worker.getWorkerId(), worker));
         }

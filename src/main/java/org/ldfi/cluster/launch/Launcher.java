@@ -2,6 +2,7 @@ package org.ldfi.cluster.launch;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterConfig;
@@ -22,6 +24,7 @@ import org.ldfi.model.InputException;
 /** Starts the nodes of a cluster directory on this machine. */
 public final class Launcher {
     private static final String MAIN_CLASS = "org.ldfi.cli.Main";
+    private static final String CLASS_ARCHIVE_OPTION = "-XX:SharedArchiveFile=";
     private static final long POLL_INTERVAL_MS = 100;
     private static final int LOG_TAIL_LINE_COUNT = 5;
 
@@ -51,7 +54,7 @@ public final class Launcher {
     /** Starts each local node that is not running, and returns how many it started. */
     public int startMissingNodes() throws IOException {
         for (String name : listLocalCoordinators(config)) {
-            if (!isRunning(name)) {
+            if (needsStart(name)) {
                 List<String> command = new ArrayList<>();
                 addJava(command, options.sizing().listCoordinatorOptions(), options.coordinatorJvmOptions());
                 command.addAll(List.of("coordinator", "--dir", directory.root().toString(), "--name", name));
@@ -60,7 +63,7 @@ public final class Launcher {
         }
         Map<String, List<String>> workerCommands = new LinkedHashMap<>();
         for (String name : config.listWorkerNames()) {
-            if (!isRunning(name)) {
+            if (needsStart(name)) {
                 workerCommands.put(name, createWorkerCommand(name));
             }
         }
@@ -81,12 +84,21 @@ public final class Launcher {
 
     private static void addJava(List<String> command, List<String> sizingOptions, List<String> userOptions) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        // The nodes share the pages of this process's class archive.
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(option -> option.startsWith(CLASS_ARCHIVE_OPTION))
+                .map(option -> Path.of(option.substring(CLASS_ARCHIVE_OPTION.length())))
+                .forEach(archive -> command.add(CLASS_ARCHIVE_OPTION + archive.toAbsolutePath()));
         command.addAll(sizingOptions);
         command.addAll(userOptions);
         String classPath = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
         command.addAll(List.of("-cp", classPath, MAIN_CLASS));
+    }
+
+    private boolean needsStart(String name) {
+        return !startedPids.containsKey(name) && !isRunning(name);
     }
 
     private boolean isRunning(String name) {
@@ -110,20 +122,21 @@ public final class Launcher {
                 return report;
             }
             Thread.sleep(POLL_INTERVAL_MS);
+            // A node that was killed just before this command may still have held its pid file.
+            startMissingNodes();
         }
     }
 
     /** A cluster that needs workers from elsewhere is ready without them, although it is degraded. */
     public boolean isReady(ClusterReport report) {
-        List<String> workerNames = config.listWorkerNames();
-        return (config.minWorkers() <= config.workerCount() ? report.isHealthy() : report.areCoordinatorsActive())
-                && report.nodes().stream()
-                        .filter(node -> workerNames.contains(node.name()))
-                        .allMatch(node ->
-                                node.state().equals("live") || node.state().equals("retired"));
+        Set<String> readyNames = report.nodes().stream()
+                .filter(node -> node.state().equals("live") || node.state().equals("retired"))
+                .map(ClusterReport.Node::name)
+                .collect(Collectors.toSet());
+        return readyNames.containsAll(config.listWorkerNames())
+                && (config.minWorkers() <= config.workerCount() ? report.isHealthy() : report.areCoordinatorsActive());
     }
 
-    /** A node that exits with a leader present may be a retired worker, which the report then shows. */
     private List<String> listExitedNames() {
         return startedPids.entrySet().stream()
                 .filter(started -> ProcessHandle.of(started.getValue()).isEmpty() && !isRunning(started.getKey()))

@@ -17,7 +17,7 @@ public final class Blockers {
         return create(
                 name + " does not answer",
                 "start " + name
-                        + " or restore its network; if its disk or machine is lost, run 'ldfi cluster replace'");
+                        + " or check its network and certificates; if its machine is lost, run 'ldfi cluster replace'");
     }
 
     static Blocker forCatchingUp(String name) {

@@ -9,19 +9,21 @@ import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.proto.NodeStateRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An active coordinator's view of one other coordinator. */
 final class PeerMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
     private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final String name;
     private final CoordinatorChannels channels;
-    private final Runnable reconnectListener;
     private @Nullable NodeState state;
     private long answerNanos;
-    private int failureCount;
+    private boolean hasReturned;
     private boolean isProbing;
 
     /** A commit index of this coordinator that the peer has not been seen to reach, and when it was sampled. */
@@ -29,11 +31,9 @@ final class PeerMonitor {
 
     private long awaitedSinceNanos = System.nanoTime() - MAX_LAG_NANOS;
 
-    /** {@code reconnectListener} runs when the peer answers again after a failure. */
-    PeerMonitor(String name, CoordinatorChannels channels, Runnable reconnectListener) {
+    PeerMonitor(String name, CoordinatorChannels channels) {
         this.name = name;
         this.channels = channels;
-        this.reconnectListener = reconnectListener;
     }
 
     String getName() {
@@ -55,21 +55,27 @@ final class PeerMonitor {
 
     private synchronized void recordAnswer(@Nullable NodeState answer, long ownCommitIndex) {
         isProbing = false;
+        if ((answer == null) != (state == null)) {
+            LOGGER.info(answer == null ? "{} does not answer" : "{} answers", name);
+        }
         if (answer == null) {
             state = null;
-            failureCount++;
             return;
         }
-        if (failureCount > 0 || (state != null && state.getPhase() != answer.getPhase())) {
-            reconnectListener.run();
-        }
-        failureCount = 0;
+        hasReturned |= state == null || state.getPhase() != answer.getPhase();
         state = answer;
         answerNanos = System.nanoTime();
         if (answer.getCommitIndex() >= awaitedIndex) {
             awaitedIndex = ownCommitIndex;
             awaitedSinceNanos = answerNanos;
         }
+    }
+
+    /** Returns whether the peer has begun to answer, or has changed its phase, since the previous call. */
+    synchronized boolean pollReturn() {
+        boolean result = hasReturned;
+        hasReturned = false;
+        return result;
     }
 
     /** Returns the peer's state, if it has answered recently. */

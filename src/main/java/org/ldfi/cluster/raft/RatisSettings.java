@@ -94,6 +94,9 @@ final class RatisSettings {
                 properties, SizeInBytes.valueOf(Math.min(PREALLOCATED_BYTES, segmentBytes)));
         RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, CACHED_SEGMENT_COUNT);
         RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
+        // The leader sends no heartbeat during a transfer, and gives up a failed one after 3 s for each chunk in
+        // flight.
+        GrpcConfigKeys.Server.setInstallSnapshotRequestElementLimit(properties, 2);
     }
 
     private static TimeDuration toDuration(long durationMs) {

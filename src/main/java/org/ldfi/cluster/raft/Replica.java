@@ -19,6 +19,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -36,12 +37,17 @@ import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.rpc.Rpc;
 import org.ldfi.cluster.store.LogPositions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of Ratis on a disk that {@link Rejoin} has prepared. After a failure it is closed, and never restarted. */
 public final class Replica implements Closeable {
-    /** A log that does not advance for this many calls of {@link #checkHealth} has a stuck disk or replication. */
-    private static final int MAX_STALLED_CHECK_COUNT = 300;
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
+    /** In calls of {@link #checkHealth}. */
+    private static final int MAX_LEADER_STALL_CHECK_COUNT = 100;
+
+    private static final int MAX_FOLLOWER_STALL_CHECK_COUNT = 300;
     private static final long APPLY_TIMEOUT_S = 30;
 
     private final Member member;
@@ -51,13 +57,13 @@ public final class Replica implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final List<PeerMonitor> monitors;
+    private final List<Reconnector> reconnectors;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final ExecutorService appender = Executors.newSingleThreadExecutor(Daemons.createFactory("append"));
-    private final ExecutorService reconnector = Executors.newSingleThreadExecutor(Daemons.createFactory("reconnect"));
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
-    private long checkedAppliedIndex;
-    private int stalledCheckCount;
+    private final StallDetector leaderStall = new StallDetector(MAX_LEADER_STALL_CHECK_COUNT);
+    private final StallDetector followerStall = new StallDetector(MAX_FOLLOWER_STALL_CHECK_COUNT);
 
     /** {@code leadershipListener} receives the term in which this coordinator leads, or 0. */
     public Replica(
@@ -91,7 +97,10 @@ public final class Replica implements Closeable {
         server.getServerRpc().addRaftPeers(group.getPeers());
         this.division = server.getDivision(group.getGroupId());
         this.monitors = member.peers().getNames().stream()
-                .map(name -> new PeerMonitor(name, member.peers(), () -> reconnect(name)))
+                .map(name -> new PeerMonitor(name, member.peers()))
+                .toList();
+        this.reconnectors = monitors.stream()
+                .map(monitor -> new Reconnector(division, monitor))
                 .toList();
     }
 
@@ -145,30 +154,34 @@ public final class Replica implements Closeable {
                 throw new IOException(monitor.getName() + " is in the later epoch " + peerEpoch);
             }
         }
+        reconnectors.forEach(Reconnector::checkPeer);
         checkProgress();
     }
 
+    /** Heartbeats continue while a disk or a replication stream is stuck, so Raft itself would never react. */
     private void checkProgress() throws IOException {
         long appliedIndex = stateMachine.getAppliedIndex();
-        RaftLog raftLog = division.getRaftLog();
-        boolean isStalled = appliedIndex == checkedAppliedIndex
-                && division.getInfo().isLeader()
-                && raftLog.getLastCommittedIndex() == appliedIndex
-                && raftLog.getNextIndex() - 1 > appliedIndex;
-        checkedAppliedIndex = appliedIndex;
-        stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
-        if (stalledCheckCount > MAX_STALLED_CHECK_COUNT) {
-            throw new IOException("the leader has not been able to commit entry " + (appliedIndex + 1));
+        boolean isLeading = division.getInfo().isLeader();
+        if (leaderStall.isStalled(
+                appliedIndex, isLeading && division.getRaftLog().getNextIndex() - 1 > appliedIndex)) {
+            LOGGER.warn("stepping down, because entry {} is not committed and applied", appliedIndex + 1);
+            server.transferLeadership(new TransferLeadershipRequest(
+                    clientId,
+                    server.getId(),
+                    division.getGroup().getGroupId(),
+                    callCount.incrementAndGet(),
+                    null,
+                    RatisSettings.MAX_ELECTION_TIMEOUT_MS));
         }
-    }
-
-    /** The connections of Ratis have no keepalive, so TCP's backoff would keep them silent long after a partition. */
-    private void reconnect(String name) {
-        try {
-            reconnector.execute(() -> server.getServerRpc()
-                    .handleException(RaftPeerId.valueOf(name), new IOException(name + " answers again"), true));
-        } catch (RejectedExecutionException e) {
-            failure.complete(e);
+        // A follower restarts only if it could rejoin at once.
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
+        List<NodeState> peers = monitors.stream()
+                .flatMap(monitor -> monitor.getState().stream())
+                .toList();
+        boolean isBehind = peers.size() == monitors.size()
+                && peers.stream().anyMatch(peer -> peer.getLeader() && peer.getCommitIndex() > commitIndex);
+        if (followerStall.isStalled(commitIndex, isBehind)) {
+            throw new IOException("entry " + (commitIndex + 1) + " does not arrive from the leader");
         }
     }
 
@@ -248,7 +261,7 @@ public final class Replica implements Closeable {
         failure.complete(new IOException("the replica is closed"));
         stateMachine.stopLeading();
         appender.shutdown();
-        reconnector.shutdownNow();
+        reconnectors.forEach(Reconnector::close);
         try {
             server.close();
         } finally {

@@ -77,8 +77,11 @@ public final class Rpc {
     public static RuntimeException toException(Throwable failure) {
         Status status = Status.fromThrowable(failure);
         String description = String.valueOf(status.getDescription());
+        if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED && description.contains("exceeds maximum size")) {
+            return new InputException(description, failure);
+        }
         return switch (status.getCode()) {
-            case INVALID_ARGUMENT, PERMISSION_DENIED, RESOURCE_EXHAUSTED -> new InputException(description, failure);
+            case INVALID_ARGUMENT, PERMISSION_DENIED -> new InputException(description, failure);
             case UNIMPLEMENTED -> new InputException("the coordinator runs another version: " + description, failure);
             case FAILED_PRECONDITION -> new IllegalStateException("coordinator: " + description, failure);
             default -> new UnavailableException(status.getCode() + ": " + description, failure);

@@ -1,0 +1,91 @@
+apiVersion: v1
+kind: Service
+metadata:
+  name: coordinator
+spec:
+  clusterIP: None
+  # A coordinator becomes ready only after it has reached the others.
+  publishNotReadyAddresses: true
+  selector: {app: ldfi-coordinator}
+  ports:
+    - {name: rpc, port: 7400}
+    - {name: raft, port: 7401}
+    - {name: metrics, port: 7402}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: coordinator
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: ldfi-coordinator}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: coordinator
+spec:
+  serviceName: coordinator
+  replicas: 3
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: ldfi-coordinator}
+  template:
+    metadata:
+      labels: {app: ldfi-coordinator}
+    spec:
+      securityContext: {runAsUser: 10001, fsGroup: 10001}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: ldfi-coordinator}
+      containers:
+        - name: coordinator
+          image: ldfi:0.1.0
+          command: [/opt/ldfi/bin/ldfi, coordinator]
+          args: [--dir, /etc/ldfi, --name, $(POD_NAME), --data-dir, /var/lib/ldfi, --bind, 0.0.0.0]
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: LDFI_JAVA_OPTIONS
+              value: -XX:MaxRAMPercentage=70 -XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExitOnOutOfMemoryError
+          resources:
+            requests: {cpu: "2", memory: 4Gi}
+            limits: {memory: 4Gi}
+          # An httpGet probe cannot present a client certificate.
+          readinessProbe:
+            timeoutSeconds: 3
+            exec:
+              command:
+                - curl
+                - --fail
+                - --cacert
+                - /etc/ldfi/tls/ca.crt
+                - --cert
+                - /etc/ldfi/tls/coordinator.crt
+                - --key
+                - /etc/ldfi/tls/coordinator.key
+                - https://127.0.0.1:7402/health
+          volumeMounts:
+            - {name: cluster, mountPath: /etc/ldfi, readOnly: true}
+            - {name: data, mountPath: /var/lib/ldfi}
+      volumes:
+        - name: cluster
+          secret:
+            secretName: ldfi
+            items:
+              - {key: cluster.json, path: cluster.json}
+              - {key: ca.crt, path: tls/ca.crt}
+              - {key: coordinator.crt, path: tls/coordinator.crt}
+              - {key: coordinator.key, path: tls/coordinator.key}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 20Gi}
