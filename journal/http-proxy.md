@@ -51,6 +51,13 @@ attempt goes alone at once, and the others retry together, up to three times. Th
 `--max-faults 1`, old and new side by side, three times: 38, 37 and 38 s before; 36, 32 and 28 s after. That is less than
 expected. The likely reason, not measured, is that each exclusive run first waits for the longest shared one (3.5 s).
 
+## Free ports
+
+The first version took each port from `bind(0)`, closed it and passed the number to the service. Of 80 replays, four at a time
+on a busy machine, one failed with "address already in use", and one **passed** although its fault set fails. The second left no
+log. The likely cause is the same race: another copy's service got the gateway's port and answered 200. Ports now come from below
+the ephemeral range, with a UDP socket as a lock, and a port that already accepts connections before its `start` is an error.
+
 ## Other decisions
 
 - **An attempt closes its connection.** Clients and nginx silently repeat a request that fails on a reused connection, so

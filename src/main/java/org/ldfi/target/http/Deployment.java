@@ -3,7 +3,6 @@ package org.ldfi.target.http;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,33 +27,26 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
     record Instance(Service service, String name, InetSocketAddress address, InetSocketAddress upstream) {}
 
     /** Chooses the free ports and starts the proxies. */
-    static Deployment create(ServicesFile file, ProxyServer proxies) throws IOException {
+    static Deployment create(ServicesFile file, ProxyServer proxies, PortReservations ports) throws IOException {
         List<Instance> instances = new ArrayList<>();
         Map<String, String> environment = new HashMap<>();
-        // Each chosen port stays bound until all are chosen, so that none is chosen twice.
-        List<ServerSocket> reservations = new ArrayList<>();
-        try {
-            for (Service service : file.services()) {
-                List<Instance> replicas = new ArrayList<>();
-                for (Addresses addresses : service.instances()) {
-                    InetSocketAddress upstream = reservePort(addresses.upstream(), reservations);
-                    String name = service.name() + "." + replicas.size();
-                    InetSocketAddress address = service.proxyRules() == null
-                            ? upstream
-                            : startProxy(
-                                    file,
-                                    proxies,
-                                    addresses.listen(),
-                                    new ProxyServer.Route(service.proxyRules(), name, upstream));
-                    replicas.add(new Instance(service, name, address, upstream));
-                }
-                addVariables(environment, formatVariablePrefix(service.name()), replicas);
-                instances.addAll(replicas);
+        for (Service service : file.services()) {
+            List<Instance> replicas = new ArrayList<>();
+            for (Addresses addresses : service.instances()) {
+                InetSocketAddress upstream =
+                        addresses.upstream().getPort() == 0 ? ports.reservePort() : addresses.upstream();
+                String name = service.name() + "." + replicas.size();
+                InetSocketAddress address = service.proxyRules() == null
+                        ? upstream
+                        : startProxy(
+                                file,
+                                proxies,
+                                addresses.listen(),
+                                new ProxyServer.Route(service.proxyRules(), name, upstream));
+                replicas.add(new Instance(service, name, address, upstream));
             }
-        } finally {
-            for (ServerSocket reservation : reservations) {
-                reservation.close();
-            }
+            addVariables(environment, formatVariablePrefix(service.name()), replicas);
+            instances.addAll(replicas);
         }
         return new Deployment(instances, environment);
     }
@@ -74,16 +66,6 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
                 .findFirst()
                 .orElseThrow()
                 .address());
-    }
-
-    private static InetSocketAddress reservePort(InetSocketAddress address, List<ServerSocket> reservations)
-            throws IOException {
-        if (address.getPort() != 0) {
-            return address;
-        }
-        ServerSocket socket = new ServerSocket(0, 1, address.getAddress());
-        reservations.add(socket);
-        return new InetSocketAddress(address.getAddress().getHostAddress(), socket.getLocalPort());
     }
 
     private static InetSocketAddress startProxy(

@@ -35,6 +35,7 @@ final class RunningSystem implements AutoCloseable {
     private final ServicesFile file;
     private final HttpClient client;
     private final ProxyServer proxies;
+    private final PortReservations ports = new PortReservations();
     private final Path scratchDirectory;
     private final Deployment deployment;
     private final List<LoggedProcess> processes = new CopyOnWriteArrayList<>();
@@ -48,10 +49,11 @@ final class RunningSystem implements AutoCloseable {
         this.client = client;
         this.proxies = new ProxyServer(registry);
         try {
-            this.deployment = Deployment.create(file, proxies);
+            this.deployment = Deployment.create(file, proxies, ports);
             this.scratchDirectory = Files.createTempDirectory("ldfi-services-");
         } catch (IOException | RuntimeException e) {
             proxies.close();
+            ports.close();
             throw e;
         }
     }
@@ -63,6 +65,12 @@ final class RunningSystem implements AutoCloseable {
      */
     void startProcesses() throws IOException, InterruptedException {
         runCommand("prepare", file.commands().prepare());
+        for (Instance instance : deployment.instances()) {
+            if (instance.service().start() != null && acceptsConnections(instance)) {
+                throw new InputException(file.sourceName() + ": cannot start " + instance.name()
+                        + ", because another process listens on " + Deployment.formatUrl(instance.upstream()));
+            }
+        }
         needsStop = true;
         startProcess("start", file.commands().start(), Map.of());
         for (Instance instance : deployment.instances()) {
@@ -141,15 +149,21 @@ final class RunningSystem implements AutoCloseable {
         }
     }
 
+    private static boolean acceptsConnections(Instance instance) {
+        try (Socket socket = new Socket()) {
+            socket.connect(instance.upstream(), (int) PROBE_TIMEOUT.toMillis());
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     private boolean isReady(Instance instance) throws InterruptedException {
         String readyPath = instance.service().readyPath();
+        if (readyPath == null) {
+            return acceptsConnections(instance);
+        }
         try {
-            if (readyPath == null) {
-                try (Socket socket = new Socket()) {
-                    socket.connect(instance.upstream(), (int) PROBE_TIMEOUT.toMillis());
-                    return true;
-                }
-            }
             HttpRequest probe = HttpRequest.newBuilder(
                             URI.create(Deployment.formatUrl(instance.upstream()) + readyPath))
                     .timeout(PROBE_TIMEOUT)
@@ -176,6 +190,7 @@ final class RunningSystem implements AutoCloseable {
         }
         processes.parallelStream().forEach(LoggedProcess::close);
         proxies.close();
+        ports.close();
         try (Stream<Path> paths = Files.walk(scratchDirectory)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
                 Files.deleteIfExists(path);

@@ -82,7 +82,7 @@ public final class YamlTreeBuilder {
         parser.next();
         Event start = parser.next();
         if (start.getEventId() == Event.ID.StreamEnd) {
-            throw new InputException(sourceName + ":1: the file is empty; a mesh needs version, entry and services");
+            throw new InputException(sourceName + ":1: the file is empty");
         }
         YamlNode root = readNode("the mesh", 0);
         parser.next();

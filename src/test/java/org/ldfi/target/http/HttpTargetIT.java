@@ -8,6 +8,7 @@ import static org.ldfi.target.http.FakeServices.SHORT_TIMEOUT;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -291,6 +292,27 @@ class HttpTargetIT {
                         () -> runExperiment(services.createFactory("path: /", "  a: {start: 'echo no key; exit 7'}")))
                 .isInstanceOf(InputException.class)
                 .hasMessage("test.yaml: the command of 'a.0' exited with code 7\nno key");
+    }
+
+    @Test
+    void processThatAlreadyListensOnAnInstancesPortIsNotTestedInItsPlace() throws IOException {
+        services.addService("entry", ", start: sleep 600", call -> 200);
+        assertThatThrownBy(() -> runExperiment(services.createFactory("path: /", "")))
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("cannot start entry.0, because another process listens");
+    }
+
+    @Test
+    void concurrentCampaignsNeverReserveTheSamePort() throws IOException {
+        try (PortReservations first = new PortReservations();
+                PortReservations second = new PortReservations()) {
+            List<Integer> ports = new ArrayList<>();
+            for (int index = 0; index < 200; index++) {
+                ports.add(first.reservePort().getPort());
+                ports.add(second.reservePort().getPort());
+            }
+            assertThat(ports).doesNotHaveDuplicates();
+        }
     }
 
     private static Evidence runExperiment(TargetFactory factory, String... faults) throws TargetException {
