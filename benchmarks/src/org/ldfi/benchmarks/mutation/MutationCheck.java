@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 public final class MutationCheck implements Callable<Integer> {
     private static final String CLASS_PATH = System.getProperty("java.class.path");
 
-    @Option(names = "--count", description = "Cases for each mutation. The unchanged code must pass them.")
+    @Option(names = "--count", description = "Cases for each mutation. The unchanged code runs them first.")
     private int caseCount = 2000;
 
     @Option(names = "--threads")
@@ -36,6 +36,11 @@ public final class MutationCheck implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        for (boolean isWholeRun : new boolean[] {false, true}) {
+            findFailure(createDirectory(), isWholeRun).ifPresent(line -> {
+                throw new IllegalStateException("the unchanged code fails " + line);
+            });
+        }
         int undetectedCount = 0;
         for (Mutation mutation : Mutation.ALL) {
             if (namePattern.matcher(mutation.name()).find()) {
@@ -51,7 +56,11 @@ public final class MutationCheck implements Callable<Integer> {
         return undetectedCount == 0 ? 0 : 1;
     }
 
-    /** Returns the directory of the mutated class files. */
+    private static Path createDirectory() throws IOException {
+return Files.createTempDirectory(Files.createDirectories(Path.of("target", "mutations")), "");
+}
+
+/** Returns the directory of the mutated class files. */
     private static Path compileMutation(Mutation mutation) throws IOException {
         Path source = Path.of("src/main/java/org/ldfi", mutation.className().replace('.', '/') + ".java");
         String expression = Arrays.stream(mutation.original().split(" "))
@@ -61,7 +70,7 @@ public final class MutationCheck implements Callable<Integer> {
         if (!matcher.find()) {
             throw new IllegalStateException(source + " no longer contains '" + mutation.original() + "'");
         }
-        Path directory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "mutations")), "");
+        Path directory = createDirectory();
         Path mutant = Files.writeString(
                 directory.resolve(source.getFileName()),
                 matcher.replaceFirst(Matcher.quoteReplacement(mutation.replacement())));
