@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.differential.ParallelCampaign;
@@ -50,13 +52,15 @@ public final class BaselineComparison implements Callable<Integer> {
     @Option(names = "--faults-per-step", split = ",", description = "Random injection runs with each of these.")
     private List<Integer> faultsPerStep = List.of(1, 4, 16, 64);
 
+    @Option(names = "--only", description = "A regular expression that selects baselines by name.")
+    private Pattern namePattern = Pattern.compile("");
+
     @Option(names = "--random-seed")
     private long randomSeed = 1;
 
     private final Map<FaultSet, String> findingIdsBySet = new HashMap<>();
     private Target target;
     private Request request;
-    private long startCpuNanos;
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new BaselineComparison()).execute(arguments));
@@ -72,15 +76,15 @@ public final class BaselineComparison implements Callable<Integer> {
         long guardedCount = runGuardedSearch();
         for (long budget : List.of(guardedCount, maxExperiments)) {
             for (int stepSize : faultsPerStep) {
-                BudgetedRunner runner = startRunner(budget);
-                new RandomInjection(runner, maxFaults, stepSize, randomSeed).runSearch();
-                printBaseline("random, " + stepSize + " a step", runner, false);
+                runBaseline("random, " + stepSize + " a step", budget, runner -> {
+                    new RandomInjection(runner, maxFaults, stepSize, randomSeed).runSearch();
+                    return false;
+                });
             }
         }
-        MonotoneLdfi sat4j = new Sat4jLdfi(startRunner(maxExperiments));
-        printBaseline("monotone LDFI, Sat4j", sat4j.runner, sat4j.runSearch(maxFaults));
-        MonotoneLdfi branching = new BranchingLdfi(startRunner(maxExperiments));
-        printBaseline("monotone LDFI, branching", branching.runner, branching.runSearch(maxFaults));
+        runBaseline("monotone LDFI, Sat4j", maxExperiments, runner -> new Sat4jLdfi(runner).runSearch(maxFaults));
+        runBaseline(
+                "monotone LDFI, branching", maxExperiments, runner -> new BranchingLdfi(runner).runSearch(maxFaults));
         return 0;
     }
 
@@ -111,14 +115,15 @@ public final class BaselineComparison implements Callable<Integer> {
                 .cause());
     }
 
-    private BudgetedRunner startRunner(long budget) {
-        startCpuNanos = ParallelCampaign.getThreadCpuNanos();
-        return new BudgetedRunner(target, request, budget, Duration.ofSeconds(timeLimitSeconds));
-    }
-
-    private void printBaseline(String name, BudgetedRunner runner, boolean hasVerdict) {
-        long cpuNanos = ParallelCampaign.getThreadCpuNanos() - startCpuNanos;
-        printRow(name, runner.getExperimentCount(), cpuNanos, runner.getFailingSets(), hasVerdict);
+    /** {@code baseline} returns whether it claims that no further bug exists. */
+    private void runBaseline(String name, long budget, Predicate<BudgetedRunner> baseline) {
+        if (namePattern.matcher(name).find()) {
+            long startCpuNanos = ParallelCampaign.getThreadCpuNanos();
+            BudgetedRunner runner = new BudgetedRunner(target, request, budget, Duration.ofSeconds(timeLimitSeconds));
+            boolean hasVerdict = baseline.test(runner);
+            long cpuNanos = ParallelCampaign.getThreadCpuNanos() - startCpuNanos;
+            printRow(name, runner.getExperimentCount(), cpuNanos, runner.getFailingSets(), hasVerdict);
+        }
     }
 
     /** A defect counts as found if a failing set of at most k faults has its cause, even if the set is not minimal. */

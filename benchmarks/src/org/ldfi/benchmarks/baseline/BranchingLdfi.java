@@ -35,7 +35,9 @@ final class BranchingLdfi extends MonotoneLdfi {
                 choices.and(supports.get(index));
                 continue;
             }
-            int point = choices.nextSetBit(0);
+            // Callees come before their callers: a retried caller's support would rule out every fault below its first
+            // attempt.
+            int point = choices.length() - 1;
             choices.clear(point);
             int[] set = Arrays.copyOf(prefix, prefix.length + 1);
             set[prefix.length] = point;

@@ -57,10 +57,10 @@ public final class MutationCheck implements Callable<Integer> {
     }
 
     private static Path createDirectory() throws IOException {
-return Files.createTempDirectory(Files.createDirectories(Path.of("target", "mutations")), "");
-}
+        return Files.createTempDirectory(Files.createDirectories(Path.of("target", "mutations")), "");
+    }
 
-/** Returns the directory of the mutated class files. */
+    /** Returns the directory of the mutated class files. */
     private static Path compileMutation(Mutation mutation) throws IOException {
         Path source = Path.of("src/main/java/org/ldfi", mutation.className().replace('.', '/') + ".java");
         String expression = Arrays.stream(mutation.original().split(" "))
