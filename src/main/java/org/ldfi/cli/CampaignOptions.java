@@ -116,6 +116,9 @@ final class CampaignOptions {
         checkRange("--max-faults", maxFaults, 0, MAX_FAULT_COUNT);
         checkRange("--confirm", confirmCount, 1, Integer.MAX_VALUE);
         checkRange("--audit", auditCount, 0, Integer.MAX_VALUE);
+        if (seeds.isEmpty() || faultKinds.isEmpty()) {
+            throw new InputException((seeds.isEmpty() ? "--seed" : "--fault-kinds") + " has no value");
+        }
         checkClassAttributes(requests);
         return new SearchOptions(
                 maxFaults,

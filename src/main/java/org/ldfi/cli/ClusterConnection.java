@@ -34,6 +34,11 @@ final class ClusterConnection implements AutoCloseable {
         return client;
     }
 
+    boolean hasCampaign(String submissionKey) {
+        return client.listCampaigns().stream()
+                .anyMatch(summary -> summary.getSubmissionKey().equals(submissionKey));
+    }
+
     /** Returns the registered target {@code name}, if this machine's copy of the cluster directory has it. */
     Optional<TargetSpec> findRegisteredSpec(String name) {
         return new TargetRegistry(new ClusterDirectory(directory)).findSpec(name);

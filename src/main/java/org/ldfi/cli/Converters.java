@@ -21,6 +21,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Parses the option values that picocli does not know. */
 final class Converters {
+    private static final Duration MAX_DURATION = Duration.ofDays(365);
     private static final Pattern DURATION_PART = Pattern.compile("\\G(\\d{1,9}(?:\\.\\d{1,9})?)(ms|s|m|h|d)");
     private static final Map<String, Long> UNIT_MS =
             Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
@@ -52,6 +53,9 @@ final class Converters {
         if (!text.equals("0") && (endIndex == 0 || endIndex < text.length())) {
             throw new TypeConversionException(
                     "'" + text + "' is not a duration; expected a number and a unit, such as 360ms, 36s, 5m or 1h30m");
+        }
+        if (totalMs.compareTo(BigDecimal.valueOf(MAX_DURATION.toMillis())) > 0) {
+            throw new TypeConversionException("'" + text + "' exceeds the limit of " + MAX_DURATION.toDays() + "d");
         }
         return Duration.ofMillis(totalMs.setScale(0, RoundingMode.UP).longValueExact());
     }

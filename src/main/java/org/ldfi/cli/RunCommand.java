@@ -63,6 +63,9 @@ final class RunCommand extends Subcommand {
                 if (spec.runsCommands() && directory.hasResult()) {
                     checkTargetIsUnchanged(directory, submission.probe());
                 }
+                if (hasCompleteResult(directory)) {
+                    return publishStoredResult(directory);
+                }
                 // The reports then take a slow target's traces from the campaign, and run nothing again.
                 TargetProvider.Factory targets =
                         spec.runsCommands() ? reportOptions.attachFactory(factory)::get : factory::openTarget;
@@ -86,12 +89,26 @@ final class RunCommand extends Subcommand {
                         && writer.getDirectory().hasResult()) {
                     checkTargetIsUnchanged(writer.getDirectory(), null);
                 }
+                // The cluster that issued a verdict is asked again, because it may have retracted it.
+                if (hasCompleteResult(writer.getDirectory())
+                        && !cluster.hasCampaign(writer.getManifest().submissionKey())) {
+                    return publishStoredResult(writer.getDirectory());
+                }
                 long campaignId = submitCampaign(cluster.getClient(), definition, writer);
                 CampaignStatus status = cluster.awaitEnd(campaignId, getErr());
                 ResultExporter.exportResult(cluster.getClient(), status, writer);
                 return outputOptions.publishResult(writer.getDirectory(), getOut());
             }
         }
+    }
+
+    private static boolean hasCompleteResult(CampaignDirectory directory) {
+        return directory.hasResult() && directory.readResult().stopReason() == StopReason.COMPLETE;
+    }
+
+    private int publishStoredResult(CampaignDirectory directory) {
+        getErr().println("The campaign in " + directory.getPath() + " has already finished; this is its result.");
+        return outputOptions.publishResult(directory, getOut());
     }
 
     private long submitCampaign(CampaignClient client, CampaignDefinition definition, CampaignDirectoryWriter writer) {

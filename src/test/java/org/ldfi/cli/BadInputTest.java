@@ -29,6 +29,7 @@ class BadInputTest {
             run MESH --max-fault 2                  | --max-faults
             run MESH --max-faults -1                | --max-faults is -1; expected at least 0
             run MESH --max-faults three             | 'three' is not an int
+            run MESH --seed ,                       | --seed has no value
             run MESH --workers 0                    | --workers is 0
             run MESH --confirm 0                    | --confirm is 0
             run MESH --confirm some                 | neither a number nor 'all'

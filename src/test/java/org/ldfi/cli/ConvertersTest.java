@@ -17,7 +17,7 @@ class ConvertersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "5", "-1s", "1h30", "s", "5 minutes", "x5s", "99999999999999999999d"})
+    @ValueSource(strings = {"", "5", "-1s", "1h30", "s", "5 minutes", "x5s", "366d", "99999999999999999999d"})
     void ambiguousDurationIsRefused(String text) {
         assertThatThrownBy(() -> Converters.parseDuration(text)).isInstanceOf(TypeConversionException.class);
     }

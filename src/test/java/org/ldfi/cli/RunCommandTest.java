@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -131,6 +132,17 @@ class RunCommandTest {
         runLdfi("run", EXAMPLE, "--workers", 3, "--output", output).assertExitCode(ExitCode.FINDINGS);
         runLdfi("run", EXAMPLE, "--max-faults", 2, "--output", output).assertRefused("holds another campaign");
         runLdfi("run", CLEAN_SMALL, "--output", output).assertRefused("holds another campaign");
+        assertThat(readResult()).isEqualTo(first);
+    }
+
+    @Test
+    void completeResultIsKeptWithoutItsLog() throws IOException {
+        runLdfi("run", EXAMPLE, "--output", output);
+        CampaignResult first = readResult();
+        SyncedFiles.deleteTree(output.resolve("state"));
+
+        runLdfi("run", EXAMPLE, "--max-experiments", 1, "--output", output).assertExitCode(ExitCode.FINDINGS);
+
         assertThat(readResult()).isEqualTo(first);
     }
 

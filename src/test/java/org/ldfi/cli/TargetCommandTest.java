@@ -49,6 +49,22 @@ class TargetCommandTest {
     }
 
     @Test
+    void interruptedCampaignDoesNotResumeOnAnotherVersion() throws IOException {
+        Path script = Files.writeString(directory.resolve("target.sh"), "exec " + CHECKOUT_COMMAND);
+        String command = "sh '" + script + "'";
+        runLdfi("run", "--target-command", command, "--max-faults", 2, "--max-experiments", 1, "-o", getOutput())
+                .assertExitCode(ExitCode.INCOMPLETE);
+        // A killed run has its log and no result.
+        Files.delete(getOutput().resolve("result.json"));
+
+        Files.writeString(script, "exec " + CHECKOUT_COMMAND + " --idempotent");
+        runCampaign(command).assertRefused("checkout-idempotent");
+
+        Files.writeString(script, "exec " + CHECKOUT_COMMAND);
+        runCampaign(command).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
     void storedVerdictOfATargetWithNoVersionIsNotRepeated() {
         String command = CHECKOUT_COMMAND + " --idempotent | sed -u 's/\"version\"/\"ignored\"/'";
         runCampaign(command).assertExitCode(ExitCode.OK);
