@@ -118,7 +118,10 @@ final class SubmissionOptions {
     private SearchOptions createOptions(List<Request> targetRequests, int workerCount, WarmStartReader warmStart) {
         List<Request> requests = requestsOption.readRequests(targetRequests);
         List<Experiment> experiments = warmStart.readWarmStart(campaignOptions.toSearchOptions(requests, workerCount));
-        return campaignOptions.toSearchOptions(requests, workerCount, experiments);
+        // Guesses for every size would use up a small budget before the smallest size is complete.
+        long budget = campaignOptions.getMaxExperiments();
+        boolean isAffordable = budget == 0 || experiments.size() <= budget / 2;
+        return campaignOptions.toSearchOptions(requests, workerCount, isAffordable ? experiments : List.of());
     }
 
     private CampaignDefinition createDefinition(SearchOptions options, PinnedTarget.Builder target) {

@@ -29,7 +29,9 @@ public final class WarmStart {
 
     /** Returns the experiments in the scope of {@code options}, each with the nearest sampled request; or none. */
     public static List<Experiment> selectExperiments(CampaignDirectory baseline, SearchOptions options) {
+        // A baseline of a larger size has several times the experiments that this campaign needs.
         if (options.mode() != SearchOptions.Mode.GUARDED
+                || baseline.readResult().maxFaults() > options.maxFaults()
                 || baseline.readResult().experimentCount() > MAX_GROWTH_FACTOR * readColdExperimentCount(baseline)) {
             return List.of();
         }

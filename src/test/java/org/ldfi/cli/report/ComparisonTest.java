@@ -114,6 +114,17 @@ class ComparisonTest {
     }
 
     @Test
+    void smallBudgetOrSmallerSizeStartsCold() {
+        Run cold = campaigns.run("cold", "examples/example.yaml");
+
+        Run limited =
+                campaigns.run("limited", "examples/example.yaml", "--max-experiments", 20, "--baseline", cold.path());
+        Run smaller = campaigns.run("smaller", "examples/example.yaml", "--max-faults", 1, "--baseline", cold.path());
+
+        assertThat(Stream.of(limited, smaller)).allMatch(ComparisonTest::hasStartedCold);
+    }
+
+    @Test
     void chainOfWarmStartsGoesColdWhenItsExperimentsHaveGrown() {
         Run second =
                 campaigns.runMesh("second", DEFECTIVE_MESH, "--fault-kinds", "crash", "--baseline", baseline.path());
@@ -121,12 +132,7 @@ class ComparisonTest {
         Run reset = campaigns.runMesh("reset", DEFECTIVE_MESH, "--baseline", grown.path());
         Run last = campaigns.runMesh("last", DEFECTIVE_MESH, "--baseline", reset.path());
 
-        assertThat(Stream.of(second, grown, reset, last)
-                        .map(run -> CampaignDirectory.open(run.path())
-                                .readManifest()
-                                .options()
-                                .warmStart()
-                                .isEmpty()))
+        assertThat(Stream.of(second, grown, reset, last).map(ComparisonTest::hasStartedCold))
                 .containsExactly(false, false, true, false);
     }
 
@@ -236,6 +242,14 @@ class ComparisonTest {
                 .filter(change -> change.finding().id().equals(id))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private static boolean hasStartedCold(Run run) {
+        return CampaignDirectory.open(run.path())
+                .readManifest()
+                .options()
+                .warmStart()
+                .isEmpty();
     }
 
     private static Comparison readComparison(Path path) {
