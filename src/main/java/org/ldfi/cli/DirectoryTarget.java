@@ -1,7 +1,9 @@
 package org.ldfi.cli;
 
+import java.util.List;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
@@ -22,6 +24,16 @@ public final class DirectoryTarget implements Target {
 
     public static Target open(CampaignDirectory directory) {
         return new DirectoryTarget(readSpec(directory).createFactory());
+    }
+
+    /** Throws an {@link InputException} for a fault that the directory's mesh does not have. It starts no command. */
+    static void checkFaults(CampaignDirectory directory, List<Fault> faults) {
+        String specification = directory.readManifest().targetSpec();
+        if (!specification.isEmpty() && TargetSpec.fromJson(specification) instanceof TargetSpec.MeshText mesh) {
+            try (TargetFactory factory = mesh.createFactory()) {
+                faults.forEach(factory::checkFault);
+            }
+        }
     }
 
     /** Throws an {@link InputException} if the campaign ran on a registered target that its client could not read. */

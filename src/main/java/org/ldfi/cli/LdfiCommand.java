@@ -38,6 +38,8 @@ final class LdfiCommand {
             InjectCommand.class,
             FaultSetsCommand.class,
             ExperimentsCommand.class,
+            ExplainCommand.class,
+            FormulaCommand.class,
             ExhaustiveCommand.class,
             ValidateCommand.class,
             InitCommand.class,

@@ -2,10 +2,12 @@ package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.TraceNode;
+import org.ldfi.solver.guarded.LineageInspector;
 import org.ldfi.solver.wholerun.WholeRunWorker;
 
 /** The worker's half of a search. It is thread-safe, so that the worker threads of a process share one lineage. */
@@ -53,6 +55,15 @@ public final class SearchWorker {
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */
     public static TaskResult.Ran reduceTargetFailure(long taskId, String message, long elapsedMs) {
         return new TaskResult.Ran(taskId, EvidenceChecker.judgeTargetFailure(message), ByteString.EMPTY, elapsedMs);
+    }
+
+    /** Returns a view of a campaign's stored deltas, or nothing if it ended with the whole-run search. */
+    public static Optional<LineageInspector> inspectLineage(SearchOptions options, List<ByteString> deltas) {
+        if (options.mode() != SearchOptions.Mode.GUARDED || deltas.contains(DeltaEnvelope.FALL_BACK)) {
+            return Optional.empty();
+        }
+        return Optional.of(new LineageInspector(
+                options, deltas.stream().map(DeltaEnvelope::unwrapDelta).toList()));
     }
 
     public TaskResult.Solved solveJob(Task.Solve task) {

@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -22,7 +23,8 @@ public final class FragmentLedger {
     }
 
     /** @throws BrokenPromiseException if {@code fragment} disagrees with an earlier one */
-    public void mergeFragment(Fragment fragment) {
+    public void mergeFragment(Fragment fragment, int experimentIndex) {
+        int knownCount = getStateCount();
         for (ActionMessage action : fragment.getActionsList()) {
             if (actionKeys.add(action.getKey())) {
                 unpublished.addActions(action);
@@ -40,6 +42,18 @@ public final class FragmentLedger {
                 throw new BrokenPromiseException("a span behaved in two ways under the same input and child results");
             }
         }
+        unpublished.addOrigins(getStateCount() - knownCount).addOrigins(experimentIndex);
+    }
+
+    /** Maps the key of each state of a published fragment to the index of the experiment that showed it. */
+    public static void collectOrigins(Fragment fragment, Long2IntMap originsByState) {
+        int index = 0;
+        for (int pair = 0; pair < fragment.getOriginsCount(); pair += 2) {
+            for (int end = index + 3 * fragment.getOrigins(pair); index < end; index += 3) {
+                long key = Keys.getStateKey(fragment.getAlternatives(index), fragment.getAlternatives(index + 1));
+                originsByState.put(key, fragment.getOrigins(pair + 1));
+            }
+        }
     }
 
     public int getStateCount() {
@@ -50,7 +64,7 @@ public final class FragmentLedger {
     public void drainInto(LineageDelta.Builder delta) {
         if (unpublished.getAlternativesCount() > 0) {
             delta.addFragments(unpublished.build());
-            unpublished.clearActions().clearAlternatives();
+            unpublished.clearActions().clearAlternatives().clearOrigins();
         }
     }
 }

@@ -41,6 +41,7 @@ final class BranchAndBound {
     private final Goal goal;
     private final List<Part> parts;
     private final long workLimit;
+    private final IntArrayList excluded = new IntArrayList();
     private final int[] ordinals;
     private final int[] claimedCounts;
 
@@ -56,9 +57,13 @@ final class BranchAndBound {
 
     /** Searches the job's part of the tree, and returns false if it stopped at the job's work limit. */
     static boolean search(Workspace workspace, Goal goal, Job job) {
+        return search(workspace, goal, job, workspace.getAllClasses());
+    }
+
+    static boolean search(Workspace workspace, Goal goal, Job job, BitSet classes) {
         BranchAndBound search = new BranchAndBound(workspace, goal, job);
         workspace.scenario.replaceInjected(IntList.of());
-        boolean finished = search.visitSet(workspace.getAllClasses(), job.getSize());
+        boolean finished = search.visitSet(classes, job.getSize());
         if (!finished) {
             workspace.splitDepth = search.chooseSplitDepth();
         }
@@ -78,26 +83,31 @@ final class BranchAndBound {
                 goal.acceptSet(classIndex, run, status);
             }
         }
+        if (budget == 0 && !passing.isEmpty()) {
+            goal.acceptProof(IntList.of());
+        }
         return budget == 0 || passing.isEmpty() || visitSupersets(passing, budget);
     }
 
     private boolean visitSupersets(BitSet classes, int budget) {
-        IntList excluded = new IntArrayList();
+        int inheritedCount = excluded.size();
         List<Counter> tracked = new ArrayList<>();
         if (workspace.countCrashes(scenario.getInjectedFaults()) >= workspace.options.maxCrashes()) {
             IntStream.range(0, workspace.graph.getVariables().size())
                     .filter(fault -> workspace.isCrash(fault) && scenario.isUndecided(fault))
-                    .forEach(fault -> excludeFault(fault, excluded));
+                    .forEach(fault -> excludeFault(fault));
         }
-        boolean finished = workspace.usesBounds
-                ? clearAlarms(classes, budget, excluded, tracked)
-                : visitAllBranches(classes, budget, excluded);
-        excluded.forEach(fault -> scenario.setExcluded(fault, false));
+        boolean finished = visitBranches(goal.listRequiredBranches(), classes, budget)
+                && (workspace.usesBounds ? clearAlarms(classes, budget, tracked) : visitAllBranches(classes, budget));
+        goal.acceptProof(excluded);
+        while (excluded.size() > inheritedCount) {
+            scenario.setExcluded(excluded.popInt(), false);
+        }
         tracked.forEach(counter -> scenario.setTracked(counter, false));
         return finished;
     }
 
-    private boolean clearAlarms(BitSet classes, int budget, IntList excluded, List<Counter> tracked) {
+    private boolean clearAlarms(BitSet classes, int budget, List<Counter> tracked) {
         // The work depends on the caches, so it may guide only those branches that no other job has to count alike.
         boolean mayWiden = budget == 1 && scenario.getInjectedFaults().size() >= parts.size();
         long alarmWork = 0;
@@ -116,7 +126,7 @@ final class BranchAndBound {
                 IntList faults = alarm.getSharedCount() > 0
                         ? chooseSharedFaults(alarm)
                         : chooseDrops(alarm, classes, spareCount);
-                if (!visitBranches(faults, classes, budget, excluded)) {
+                if (!visitBranches(faults, classes, budget)) {
                     return false;
                 }
                 continue;
@@ -131,7 +141,7 @@ final class BranchAndBound {
             } else if (classes.cardinality() > 1) {
                 return refinement.splitClasses().stream().allMatch(half -> visitSupersets(half, budget));
             } else {
-                return visitAllBranches(classes, budget, excluded);
+                return visitAllBranches(classes, budget);
             }
         }
         return true;
@@ -187,15 +197,15 @@ final class BranchAndBound {
     }
 
     /** A superset whose run differs from the injected set's holds a fault that this run reaches. */
-    private boolean visitAllBranches(BitSet classes, int budget, IntList excluded) {
+    private boolean visitAllBranches(BitSet classes, int budget) {
         IntSet reached = new IntLinkedOpenHashSet();
         classes.stream()
                 .forEach(classIndex -> reached.addAll(
                         workspace.listReachedFaults(workspace.deriveRun(classIndex), workspace.sites.getRoot())));
-        return visitBranches(new IntArrayList(reached), classes, budget, excluded);
+        return visitBranches(new IntArrayList(reached), classes, budget);
     }
 
-    private boolean visitBranches(IntList faults, BitSet classes, int budget, IntList excluded) {
+    private boolean visitBranches(IntList faults, BitSet classes, int budget) {
         for (int index = 0; index < faults.size() && !goal.isSatisfied(); index++) {
             int fault = faults.getInt(index);
             boolean finished = workspace.getWorkCount() <= workLimit;
@@ -210,7 +220,7 @@ final class BranchAndBound {
                         / (depth < parts.size() ? parts.get(depth).getCount() : 1);
                 return false;
             }
-            excludeFault(fault, excluded);
+            excludeFault(fault);
         }
         return true;
     }
@@ -235,7 +245,7 @@ final class BranchAndBound {
         return depth;
     }
 
-    private void excludeFault(int fault, IntList excluded) {
+    private void excludeFault(int fault) {
         scenario.setExcluded(fault, true);
         excluded.add(fault);
     }

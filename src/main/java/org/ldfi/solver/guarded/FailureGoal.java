@@ -48,6 +48,10 @@ final class FailureGoal implements Goal {
 
     @Override
     public @Nullable Bound findAlarm(int budget) {
+        return findFailure(workspace, budget);
+    }
+
+    static @Nullable Bound findFailure(Workspace workspace, int budget) {
 
         Bound[] bounds = workspace.evaluator.boundRule(workspace.graph.getRoot(), workspace.sites.getRoot(), 0, budget);
         return Goal.findCheapest(

@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
@@ -13,6 +14,14 @@ interface Goal {
 
     /** Receives each injected set that does not pass for a class. Its supersets are not searched for that class. */
     void acceptSet(int classIndex, Derivation run, Workspace.Status status);
+
+    /** Returns undecided faults to branch on, whatever the bounds say. */
+    default IntList listRequiredBranches() {
+        return IntList.of();
+    }
+
+    /** Learns that no set in scope with the injected faults and none of {@code excluded} meets the goal. */
+    default void acceptProof(IntList excluded) {}
 
     /** Returns whether the rest of the search is not needed. */
     boolean isSatisfied();

@@ -25,7 +25,11 @@ public final class GuardedWorker implements StrategyWorker {
     public GuardedWorker(SearchOptions options) {
         this.options = options;
         requestGroups = new RequestGroups(options);
-        lineage = new Lineage(
+        lineage = createLineage(options);
+    }
+
+    static Lineage createLineage(SearchOptions options) {
+        return new Lineage(
                 options.seeds(),
                 options.requests(),
                 options.classBy(),

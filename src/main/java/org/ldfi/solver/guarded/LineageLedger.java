@@ -28,6 +28,7 @@ final class LineageLedger {
     private boolean hasObservation;
     private boolean hasIncompleteRun;
     private boolean hasUnpublishedResult;
+    private int resultCount;
     private int stateCount;
 
     LineageLedger(SearchOptions options) {
@@ -61,6 +62,7 @@ final class LineageLedger {
     boolean addResult(Experiment experiment, Judgement judgement, ByteString observation) {
         Observation parsed = SolverCodec.parseMessage(Observation.parser(), observation);
         hasUnpublishedResult = true;
+        resultCount++;
         if (judgement.outcome() == Outcome.MISSING_EVIDENCE) {
             hasIncompleteRun = true;
             IncompleteRun.Builder run = unpublished
@@ -104,7 +106,7 @@ final class LineageLedger {
             FragmentLedger ledger =
                     ledgers.computeIfAbsent(observation.getFragment().getGraphKey(), FragmentLedger::new);
             stateCount -= ledger.getStateCount();
-            ledger.mergeFragment(observation.getFragment());
+            ledger.mergeFragment(observation.getFragment(), resultCount - 1);
             stateCount += ledger.getStateCount();
         }
     }

@@ -1,0 +1,112 @@
+package org.ldfi.cli;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.model.Results;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.ExperimentRecord;
+import org.ldfi.report.text.Formats;
+import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.guarded.Explanation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "explain", description = "Say why a fault set is safe, or is not: by its run, or by its derivation.")
+final class ExplainCommand extends Subcommand {
+    @Parameters(paramLabel = "DIR", description = "The campaign's output directory.")
+    private Path path;
+
+    @Option(names = "--fault", arity = "1..*", paramLabel = "ID", description = "A fault of the set. Repeatable.")
+    private List<Fault> faults = List.of();
+
+    @Mixin
+    private SeedSelector seedSelector;
+
+    @Mixin
+    private RequestSelector requestSelector;
+
+    @Override
+    public Integer call() {
+        CampaignDirectory directory = CampaignDirectory.open(path);
+        SearchOptions options = directory.readManifest().options();
+        Request request = requestSelector.selectRequest(options.requests());
+        Experiment asked = new Experiment(seedSelector.selectSeed(options.seeds()), request, new FaultSet(faults));
+        DirectoryTarget.checkFaults(directory, faults);
+        List<ExperimentRecord> experiments = new ArrayList<>();
+        directory.forEachExperiment(experiments::add);
+        for (int index = 0; index < experiments.size(); index++) {
+            ExperimentRecord run = experiments.get(index);
+            if (run.toExperiment().equals(asked)) {
+                boolean passed = run.outcome() == Outcome.PASS;
+                printLine((passed ? "Safe" : "Not safe") + ": experiment " + (index + 1)
+                        + " ran this set, with the outcome " + run.outcome().getLabel()
+                        + (run.reason().isEmpty() ? "." : " (" + run.reason() + ")."));
+                return passed ? ExitCode.OK : ExitCode.FINDINGS;
+            }
+        }
+        int requestIndex = requestSelector.selectIndex(options.requests());
+        Explanation explanation = SearchWorker.inspectLineage(options, directory.readLineageDeltas())
+                .map(inspector -> inspector.explainFaults(asked.seed(), requestIndex, asked.faults()))
+                .orElse(new Explanation(null, List.of()));
+        boolean hasDerivableKinds =
+                faults.stream().allMatch(fault -> options.filter().kinds().contains(fault.kind()));
+        if (explanation.result() == null || !hasDerivableKinds) {
+            return explainUnderived(directory, asked, requestIndex);
+        }
+        printDerivation(explanation, experiments);
+        return Results.PASS.equals(explanation.result()) ? ExitCode.OK : ExitCode.FINDINGS;
+    }
+
+    private int explainUnderived(CampaignDirectory directory, Experiment asked, int requestIndex) {
+        List<FailingSet> subsets = new ArrayList<>();
+        directory.forEachFailingSet(set -> {
+            if (set.seed() == asked.seed()
+                    && set.requests().get(requestIndex)
+                    && faults.containsAll(set.faults().faults())) {
+                subsets.add(set);
+            }
+        });
+        if (subsets.isEmpty()) {
+            printLine(
+                    "Unknown: this set did not run, and the stored lineage does not derive its run. 'ldfi inject' runs it.");
+            return ExitCode.INCOMPLETE;
+        }
+        printLine("Not safe: it holds the minimal failing set ["
+                + subsets.get(0).faults() + "] of finding " + subsets.get(0).findingId() + ".");
+        return ExitCode.FINDINGS;
+    }
+
+    private void printDerivation(Explanation explanation, List<ExperimentRecord> experiments) {
+        printLine(
+                Results.PASS.equals(explanation.result())
+                        ? "Safe: this set did not run for this request, and observed alternatives derive that it passes."
+                        : "Not safe: observed alternatives derive that this set fails with '" + explanation.result()
+                                + "'.");
+        printLine(
+                explanation.alternatives().isEmpty()
+                        ? "It uses only the alternatives of the fault-free run."
+                        : "It uses those of the fault-free run, and these:");
+        for (Explanation.Alternative alternative : explanation.alternatives()) {
+            FaultSet shownBy = experiments.get(alternative.experimentIndex()).faults();
+            printLine("  " + (alternative.span().isEmpty() ? "the run" : alternative.span()));
+            printLine("    " + (alternative.condition().isEmpty() ? "" : "after " + alternative.condition() + ": ")
+                    + alternative.action());
+            printLine("    shown by experiment " + (alternative.experimentIndex() + 1) + ": "
+                    + (shownBy.size() > 1 ? shownBy.size() + " faults" : shownBy));
+        }
+    }
+
+    private void printLine(String line) {
+        getOut().println(Formats.sanitizeText(line));
+    }
+}

@@ -1,0 +1,120 @@
+package org.ldfi.solver.guarded;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.ldfi.lineage.graph.Action;
+import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.FragmentLedger;
+import org.ldfi.lineage.graph.Lineage;
+import org.ldfi.lineage.graph.LineageGraph;
+import org.ldfi.lineage.graph.State;
+import org.ldfi.lineage.graph.proto.LineageDelta;
+import org.ldfi.model.FaultSet;
+import org.ldfi.solver.RequestGroups;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+
+/** Answers questions about the stored lineage of a finished campaign. */
+public final class LineageInspector {
+    private final SearchOptions options;
+    private final Lineage lineage;
+    private final Long2IntOpenHashMap originsByState = new Long2IntOpenHashMap();
+
+    /** @param deltas the strategy's deltas, without their envelopes */
+    public LineageInspector(SearchOptions options, List<ByteString> deltas) {
+        this.options = options;
+        lineage = GuardedWorker.createLineage(options);
+        for (ByteString bytes : deltas) {
+            LineageDelta delta = SolverCodec.parseMessage(LineageDelta.parser(), bytes);
+            lineage.mergeDelta(delta);
+            delta.getFragmentsList().forEach(fragment -> FragmentLedger.collectOrigins(fragment, originsByState));
+        }
+    }
+
+    /** Requires that the campaign is complete up to {@code size}. */
+    public Formula buildFormula(long seed, int requestIndex, int size) {
+        Workspace workspace = createWorkspace(seed, requestIndex);
+        return FormulaGoal.buildFormula(workspace, workspace.findClass(requestIndex), size);
+    }
+
+    public Explanation explainFaults(long seed, int requestIndex, FaultSet faults) {
+        Workspace workspace = createWorkspace(seed, requestIndex);
+        int classIndex = workspace.findClass(requestIndex);
+        LongSet listedStates = new LongOpenHashSet();
+        collectAlternatives(workspace.graph, workspace.deriveRun(classIndex), "", "", listedStates, new ArrayList<>());
+        workspace.scenario.replaceInjected(workspace.sites.toNumbers(faults));
+        Derivation run = workspace.deriveRun(classIndex);
+        if (run.undetermined) {
+            return new Explanation(null, List.of());
+        }
+        List<Explanation.Alternative> alternatives = new ArrayList<>();
+        collectAlternatives(workspace.graph, run, "", "", listedStates, alternatives);
+        return new Explanation(workspace.graph.getResults().getName(run.result), alternatives);
+    }
+
+    private Workspace createWorkspace(long seed, int requestIndex) {
+        Lineage.Domain domain = lineage.listDomains().stream()
+                .filter(each ->
+                        each.seed() == seed && each.classes().stream().anyMatch(members -> members.get(requestIndex)))
+                .findFirst()
+                .orElseThrow();
+        return new Workspace(options, new RequestGroups(options), domain, true);
+    }
+
+    private void collectAlternatives(
+            LineageGraph graph,
+            Derivation run,
+            String path,
+            String names,
+            LongSet listed,
+            List<Explanation.Alternative> out) {
+        String span = (path + names).strip();
+        Map<State, List<String>> resultsByState = new LinkedHashMap<>();
+        for (Derivation.Step step : run.steps) {
+            if (step.state() != null && step.run().result != Derivation.UNKNOWN) {
+                resultsByState
+                        .computeIfAbsent(step.state(), state -> new ArrayList<>())
+                        .add(step.child().spec.name() + " = "
+                                + graph.getResults().getName(step.run().result));
+            }
+        }
+        if (run.finalState != null) {
+            resultsByState.putIfAbsent(run.finalState, List.of());
+        }
+        String condition = "";
+        for (Map.Entry<State, List<String>> entry : resultsByState.entrySet()) {
+            State state = entry.getKey();
+            if (listed.add(state.key)) {
+                out.add(new Explanation.Alternative(
+                        span, condition, describeAction(state), originsByState.get(state.key)));
+            }
+            condition = String.join(", ", entry.getValue());
+        }
+        for (Derivation.Step step : run.steps) {
+            String name = step.child().spec.name();
+            if (step.child() instanceof Child.Rpc) {
+                collectAlternatives(graph, step.run(), path.isEmpty() ? name : path + "/" + name, "", listed, out);
+            } else {
+                collectAlternatives(
+                        graph, step.run(), path, step.state() == null ? names : names + " " + name, listed, out);
+            }
+        }
+    }
+
+    private static String describeAction(State state) {
+        return state.action instanceof Action.End end
+                ? "returns " + end.result()
+                : Arrays.stream(state.children)
+                        .map(child -> child.spec.name())
+                        .collect(Collectors.joining(", ", "starts ", ""));
+    }
+}

@@ -1,0 +1,134 @@
+package org.ldfi.solver.guarded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.ldfi.differential.OptionsBuilder;
+import org.ldfi.differential.SimulatedCampaign;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.mesh.generator.HostileMeshGenerator;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.Purpose;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.StrategyContext;
+import org.ldfi.solver.Task;
+import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.guarded.proto.JobKind;
+
+/** Small meshes finish within the default work limit, so this test divides their searches with a limit of 1. */
+class JobBatchTest {
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, 40);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void dividedJobsReportEachFailingSetOnce(long seed) {
+        Mesh mesh = HostileMeshGenerator.generate(seed);
+        SearchOptions options = new OptionsBuilder(mesh.requests(), 3).build();
+        Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
+        Emulator emulator = new Emulator(mesh);
+        new SimulatedCampaign(search, () -> emulator, seed).runToEnd(unused -> {});
+        RecordingContext context = new RecordingContext(search);
+
+        Job template = Job.newBuilder()
+                .setKind(JobKind.ENUMERATE)
+                .setSize(3)
+                .setWorkLimit(1)
+                .build();
+        JobBatch batch = new JobBatch(context, 2 + (int) (seed % 3), template, 1);
+        for (int jobId = 0; !batch.isFinished(); jobId++) {
+            Task.Solve task = new Task.Solve(jobId, 0, search.getLineageVersion(), context.jobs.get(jobId));
+            batch.acceptAnswer(
+                    jobId,
+                    SolverCodec.parseMessage(
+                            JobAnswer.parser(), context.worker.solveJob(task).answer()));
+        }
+        new FailureReporter(options, context).reportSets(batch, true, 0);
+
+        List<FaultSet> expected = search.streamFailingSets(1, 0)
+                .map(FailingSet::faults)
+                .filter(faults -> faults.size() == 3)
+                .toList();
+        assertThat(context.setsOfFirstRequest).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(expected.isEmpty() || context.jobs.size() > 1)
+                .as("the search was divided")
+                .isTrue();
+    }
+
+    private static final class RecordingContext implements StrategyContext {
+        final List<ByteString> jobs = new ArrayList<>();
+        final List<FaultSet> setsOfFirstRequest = new ArrayList<>();
+        final SearchWorker worker;
+        private final Search search;
+
+        RecordingContext(Search search) {
+            this.search = search;
+            worker = new SearchWorker(search.getOptions());
+            worker.mergeDeltas(0, search.getDeltas(0, search.getLineageVersion()));
+        }
+
+        @Override
+        public long requestJob(ByteString job, int priority) {
+            jobs.add(job);
+            return jobs.size() - 1L;
+        }
+
+        @Override
+        public Judgement getJudgement(Experiment experiment) {
+            return search.findJudgement(experiment);
+        }
+
+        @Override
+        public void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
+            if (requests.get(0)) {
+                setsOfFirstRequest.add(faults);
+            }
+        }
+
+        @Override
+        public void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void cancelJob(long jobId) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void publishDelta(ByteString delta) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void withdrawConclusions(String reason) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void fallBackToWholeRun(String reason) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void distrustAttributes() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
