@@ -43,7 +43,8 @@ function describeScope(report) {
     ['Filters', filters.length > 0 ? createChips(filters) : 'none'],
     ['Fault sets', `${formatNumber(result.experiment_count)} run${derivation}`],
     ['Search', `${scope.search}; ${formatCount(counts.audited, 'derived set')} audited`],
-    ['Failing sets', `${formatNumber(counts.failing_run)} run, ${formatNumber(counts.failing_predicted)} derived`],
+    ['Failing sets', counts.failing_run + counts.failing_predicted > 0
+      && `${formatNumber(counts.failing_run)} run, ${formatNumber(counts.failing_predicted)} derived`],
     ['Relies on', report.promises_text],
     ['Target', [createChips([scope.target_digest.slice(0, 12)].filter(Boolean)), scope.target_version ?? ''].flat().filter(Boolean)],
     ['Baseline', report.comparison && `${report.comparison.baseline}, ${formatInstant(report.comparison.baseline_started_at)}`],

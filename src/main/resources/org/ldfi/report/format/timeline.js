@@ -3,7 +3,7 @@
 /* exported renderTimeline */
 
 /** The part of a track that bars may use, in percent; the rest keeps room for their captions. */
-const BAR_AREA_PERCENT = 60;
+const BAR_AREA_PERCENT = 50;
 
 function flattenNodes(node, depth) {
   return [{node, depth}, ...node.children.flatMap(child => flattenNodes(child, depth + 1))];
