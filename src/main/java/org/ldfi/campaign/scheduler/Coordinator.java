@@ -184,6 +184,7 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
         return reply;
     }
 
+    @SuppressWarnings("CollectionUndefinedEquality") // The set compares references.
     private void removeCall(CompletableFuture<?> reply) {
         synchronized (lock) {
             pendingCalls.remove(reply);
