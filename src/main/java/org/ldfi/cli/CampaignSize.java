@@ -35,8 +35,10 @@ import org.ldfi.target.TargetSpec;
  * @param runMs how long the run took, with the start of the target; for real services, one run with a dropped message
  */
 record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgement, Set<Fault> points, double runMs) {
-    /** Experiments for each point and each unit of k; docs/performance.md has the campaigns that it fits. */
-    private static final double GUARDED_EXPERIMENTS_PER_POINT = 1.2;
+    // These fit the guarded search on meshes of 12 to 5,035 points; journal/cost-estimate.md has the counts.
+    private static final double UNPACKED_EXPERIMENT_FACTOR = 0.8;
+    private static final double PACKED_EXPERIMENT_FACTOR = 8;
+    private static final int BASE_ROUND_COUNT = 6;
 
     static CampaignSize measure(TargetFactory factory, SearchOptions options) throws TargetException {
         options.filter().kinds().forEach(factory::checkKind);
@@ -105,7 +107,11 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
     }
 
     double estimateExperiments() {
-        double guardedCount = 1 + GUARDED_EXPERIMENTS_PER_POINT * points.size() * options.maxFaults();
+        double work = (double) points.size() * options.maxFaults();
+        double guardedCount = options.auditCount()
+                + (options.packing() == SearchOptions.Packing.OFF
+                        ? UNPACKED_EXPERIMENT_FACTOR * work
+                        : PACKED_EXPERIMENT_FACTOR * Math.sqrt(work));
         long requestGroupCount = evidence.attributesTraced()
                 ? 1
                 : options.requests().stream()
@@ -125,8 +131,9 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
     String describeCost(TargetSpec spec, Duration experimentDelay) {
         double experimentMs = Math.max((double) experimentDelay.toMillis(), spec.runsCommands() ? runMs : 0);
         double experimentCount = estimateExperiments();
+        // No number of workers shortens a chain of dependent experiments.
+        int roundCount = options.maxFaults() + (isWholeRun() ? 1 : BASE_ROUND_COUNT);
         String text = "about " + formatEstimate(experimentCount) + " experiments"
-                + (isWholeRun() ? "" : " without packing")
                 + (isWholeRun()
                                 && evidence.attributesTraced()
                                 && options.requests().size() > 1
@@ -134,7 +141,10 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
                         : "");
         return experimentMs == 0
                 ? text
-                : text + "; " + Formats.formatDuration(experimentCount * experimentMs / options.workerCount()) + " on "
+                : text + "; "
+                        + Formats.formatDuration(
+                                Math.max(experimentCount / options.workerCount(), roundCount) * experimentMs)
+                        + " on "
                         + formatCount(options.workerCount(), "worker") + " at "
                         + String.format(Locale.ROOT, "%,.0f", experimentMs) + " ms each";
     }

@@ -1,0 +1,31 @@
+# When `ldfi run` reuses an output directory
+
+## Problem
+
+Three wishes conflict. The same command must resume a killed campaign. `ldfi run MESH` must work with no option, twice in a row.
+And nobody may be shown an old verdict as if it were new, or lose a result.
+
+## Options for the default directory
+
+1. One fixed name. The second run of a changed mesh is refused, which is the first thing that a new user does.
+2. A name with a digest of the target and the options. It never conflicts, but a finished campaign answers every later call. For
+   a mesh that is right. For `--target-command` the digest covers only the command's text, so a user who changes the code would
+   get the old verdict.
+3. A timestamp. It is safe, but nothing resumes.
+4. The first unused of `NAME`, `NAME-2`, ..., unless one holds this campaign with no result.
+
+Option 4 was chosen. Its first version resumed any target, which was wrong: someone who sees a finding, presses Ctrl-C, fixes
+the code and runs again would mix results of the old code and the new, unless the target reports a version. Now only a mesh,
+whose digest is its behaviour, resumes without `--output`.
+
+## A directory that `--output` names
+
+A campaign's identity is its target and options, without budgets, worker count and warm start, so a larger budget continues it.
+
+The first version treated a finished campaign like any other: open its log, submit, export again. That was the least code, but
+with the log absent (deleted, or the directory came from a cluster) it started from nothing, and a small budget then replaced
+a complete result with an incomplete one. A complete result is now only printed. The exception is the cluster that issued it,
+which is asked again because it may have retracted the verdict.
+
+For a command, a finished result is printed only if one fault-free run reports the pinned version. Comparing that run's evidence
+instead was rejected: a fix to error handling does not change the fault-free trace.
