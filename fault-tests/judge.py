@@ -24,6 +24,7 @@ CHECKS: tuple[Callable[[RunRecord], Iterator[str]], ...] = (
     result_checks.check_findings_failed_twice,
     result_checks.check_findings_replay,
     result_checks.check_answers_equal_expected_files,
+    status_checks.check_reads_show_the_expected_verdict,
     result_checks.check_exported_results_were_reported,
     result_checks.check_tasks_are_counted_once,
     result_checks.check_experiments_are_counted_once,

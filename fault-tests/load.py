@@ -24,6 +24,7 @@ DRAIN_TIMEOUT_S = 900
 POLL_INTERVAL_S = 0.5
 CLUSTER_STATUS_INTERVAL_S = 10
 RETRY_INTERVAL_S = 1
+PERMANENT_ERROR_EXIT_CODES = (2, 4)
 
 
 class Load:
@@ -104,11 +105,11 @@ class Load:
         campaign = [*self._cluster, str(submission.response)]
         directory = self._export_directory / key
         while not (directory / "result.json").exists():
-            waited = self._call("wait", campaign, parameters)
-            if waited.exit_code == 2 or self._stop_all.is_set():
+            exit_code = self._call("wait", campaign, parameters).exit_code
+            if exit_code is not None:
+                exit_code = self._call("export", [*campaign, "--output", str(directory)], parameters).exit_code
+            if exit_code in PERMANENT_ERROR_EXIT_CODES or self._stop_all.is_set():
                 return
-            if waited.exit_code is not None:
-                self._call("export", [*campaign, "--output", str(directory)], parameters)
         self._read_export(directory, parameters)
 
     def _read_export(self, directory: Path, parameters: Json) -> None:

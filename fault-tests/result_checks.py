@@ -77,19 +77,18 @@ def check_findings_replay(run: RunRecord) -> Iterator[str]:
 def check_answers_equal_expected_files(run: RunRecord) -> Iterator[str]:
     for campaign, export in list_exports(run):
         workload, result = campaign.workload, export.result
-        all_expected = workload.read_expected_sets(workload.max_faults)
         if result["stop_reason"] not in workload.expected_stop_reasons:
             yield f"{campaign}: stop_reason is {result['stop_reason']}, expected {workload.expected_stop_reasons}"
         expected_verdict = "incomplete"
         if result["stop_reason"] == "complete":
-            expected_verdict = "bugs-found" if all_expected else "no-bug"
+            expected_verdict = workload.read_expected_verdict()
             if result["complete_up_to"] != workload.max_faults:
                 yield f"{campaign}: it is complete, but complete_up_to is {result['complete_up_to']}"
         if result["verdict"] != expected_verdict:
             yield f"{campaign}: the verdict is {result['verdict']}, expected {expected_verdict}"
         if missing := workload.read_expected_sets(result["complete_up_to"] or 0) - set(export.fault_sets):
             yield f"{campaign}: {len(missing)} minimal failing sets are missing, such as {min(missing)}"
-        if unexpected := set(export.fault_sets) - all_expected:
+        if unexpected := set(export.fault_sets) - workload.read_expected_sets(workload.max_faults):
             yield f"{campaign}: {len(unexpected)} sets are not in the expected file, such as {min(unexpected)}"
         if len(set(export.fault_sets)) != len(export.fault_sets):
             yield f"{campaign}: fault-sets prints a set more than once"

@@ -62,6 +62,15 @@ def check_submissions_are_durable_and_unique(run: RunRecord) -> Iterator[str]:
                 yield f"{campaign} has id {ids_by_key.get(campaign.key)} in the status at {read.end_ms}"
 
 
+def check_reads_show_the_expected_verdict(run: RunRecord) -> Iterator[str]:
+    campaigns = {campaign.key: campaign for campaign in run.campaigns}
+    verdicts = {(s["key"], s["verdict"]) for read in run.list_answered_operations("status") for s in read.response}
+    for key, verdict in verdicts:
+        if key in campaigns and verdict in ("no-bug", "bugs-found"):
+            if verdict != (expected_verdict := campaigns[key].workload.read_expected_verdict()):
+                yield f"{campaigns[key]}: a status has the verdict {verdict}, expected {expected_verdict}"
+
+
 def check_reads_never_go_back(run: RunRecord) -> Iterator[str]:
     for campaign in run.campaigns:
         observations = list_observations(run, campaign)

@@ -89,6 +89,9 @@ ILLEGAL_RUNS = {
         change_export(result=ENDED | {"verdict": "no-bug"}),
         change_export(result=ENDED | {"verdict": "incomplete", "stop_reason": "internal-error"}),
     ],
+    "check_reads_show_the_expected_verdict": [
+        add_records(operations=create_status(50_000, ENDED | {"verdict": "no-bug"})),
+    ],
     "check_exported_results_were_reported": [
         change_export(experiments=[*EXPORT.experiments, (OTHER_EXPERIMENT, JUDGEMENT)]),
     ],

@@ -22,6 +22,9 @@ class Workload:
         mesh_path = str(EXAMPLE_DIRECTORY / f"{self.mesh}.yaml")
         return [mesh_path, "--max-faults", str(self.max_faults), "--include", self.include, *self.options]
 
+    def read_expected_verdict(self) -> str:
+        return "bugs-found" if self.read_expected_sets(self.max_faults) else "no-bug"
+
     def read_expected_sets(self, max_size: int) -> set[FaultSet]:
         """Returns the minimal failing sets of seed 1 and request 0 that have at most max_size faults, all in scope."""
         path = EXAMPLE_DIRECTORY / "expected" / f"{self.mesh}.seed1.request0.k3.txt"
