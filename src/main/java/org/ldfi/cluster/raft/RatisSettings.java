@@ -2,6 +2,7 @@ package org.ldfi.cluster.raft;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -40,8 +41,13 @@ final class RatisSettings {
         return RaftGroup.valueOf(RaftGroupId.valueOf(member.store().computeGroupId(epoch)), peers);
     }
 
-    static Parameters createParameters(Member member) {
+    /**
+     * Ratis checks an append under its lock, but writes it after releasing the lock. A vote, or an append from another
+     * stream, must not come in between, so {@code requestExecutor} must have a single thread.
+     */
+    static Parameters createParameters(Member member, Executor requestExecutor) {
         Parameters parameters = new Parameters();
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, types) -> builder.executor(requestExecutor));
         GrpcConfigKeys.TLS.setConf(
                 parameters,
                 new GrpcTlsConfig(
@@ -64,6 +70,9 @@ final class RatisSettings {
         configureCompaction(properties, member.config().snapshotThresholdBytes());
         // A second entry for each commit index would double the syncs, and a new leader recomputes the index anyway.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // The composed form appends on other threads, fails for good after one error, and acknowledges a request
+        // without appending it if a pending one starts at the same index (ServerImplUtils.NavigableIndices).
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         return properties;
     }
 

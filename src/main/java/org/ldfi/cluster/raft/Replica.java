@@ -60,6 +60,7 @@ public final class Replica implements Closeable {
     private final List<Reconnector> reconnectors;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final ExecutorService appender = Executors.newSingleThreadExecutor(Daemons.createFactory("append"));
+    private final ExecutorService requestExecutor = Executors.newSingleThreadExecutor(Daemons.createFactory("raft"));
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
     private final StallDetector leaderStall = new StallDetector(MAX_LEADER_STALL_CHECK_COUNT);
@@ -90,7 +91,7 @@ public final class Replica implements Closeable {
                 .setGroup(group)
                 .setStateMachine(stateMachine)
                 .setProperties(RatisSettings.createProperties(member))
-                .setParameters(RatisSettings.createParameters(member))
+                .setParameters(RatisSettings.createParameters(member, requestExecutor))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         // Ratis keeps the first address that it learns for a peer, and the log may hold one that has been replaced.
@@ -267,6 +268,7 @@ public final class Replica implements Closeable {
         } finally {
             stateMachine.stopLeading();
             stateMachine.close();
+            Daemons.interruptAndAwait(requestExecutor);
         }
     }
 }

@@ -1,0 +1,78 @@
+# How a coordinator rejoins
+
+## The problem
+
+Raft assumes that a member never forgets a term, a vote or an acknowledged entry. A wiped or rolled-back disk breaks that, and from
+inside a rolled-back disk looks like an ordinary restart. With Ratis 3.3.0 alone, an old disk and a lagging peer had elected a leader
+and lost 100 acknowledged writes.
+
+Reading the source of Ratis showed that refusing to vote is not enough:
+
+- **A forgotten term.** A coordinator that forgot its vote in term 7 accepts entries from the paused leader of term 6, and commits them.
+- **A stale match index.** `FollowerInfoImpl.matchIndex` only grows. The leader counts a follower towards a majority for entries that
+  it has lost, and `getNextIndexForInconsistency` keeps pushing the next index back up to it. That explains why an old peer never
+  caught up under the leader that had known it.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Remove the peer, wipe it and add it again | Known to work, but it needs a leader, so it cannot end a whole-cluster power cut. The voters also drop to two during every restart. Not built. |
+| Start as a listener, then promote | Known to fail: the promoted peer refused to vote. |
+| Run Ratis behind a vote filter | An interceptor can refuse `requestVote`, but candidacy can be stopped only through a test hook or a replaced RPC factory. The stale match index would also need a new term for each rejoin. Not built. |
+| **Repair the disk before Ratis starts** | Chosen. Ratis runs unmodified, and its match index is true again, because the disk holds at least what it ever held. |
+
+The rule is in `RejoinRule`. It is the recovery protocol of Viewstamped Replication, plus a case for when every coordinator answers.
+The membership is static, so there is no joint consensus. The Raft group id is a hash of the addresses and the epoch, which fences
+off a replaced machine and a coordinator that missed a recovery.
+
+A coordinator that is behind copies the whole snapshot and log, even if it lacks one entry. So the path for a wiped disk runs at almost
+every restart, and is well tested. The price is time in proportion to the state, and room for a second copy. Appending only the missing
+suffix would be the next step if states reach gigabytes.
+
+## Wrong first versions of the rule
+
+- *A majority of the others is enough.* With five coordinators the leader may be outside that majority, and still count a forgotten
+  acknowledgement. The leader must be among the answers.
+- *The highest term among the answers covers every forgotten vote.* A candidate outside the answers can hold that vote and collect the
+  last one afterwards. The rejoin waits two election timeouts first. Three coordinators do not need this, since all of them answer.
+- *Report the disk's state until Ratis has started.* Ratis can acknowledge an entry before its `start` returns, so the report could be
+  too low. The coordinator reports no state during that time.
+- *Treat a damaged log as an empty disk.* Three damaged disks would then silently create a new log.
+
+## Three coordinators, one dead, another restarts
+
+This still waits. The survivor cannot tell a dead peer from one that formed a majority with the restarted coordinator behind a
+partition. Three ways around it were considered, and none was built:
+
+| idea | why not |
+| --- | --- |
+| A refused connection proves that the peer is dead | A firewall that rejects looks the same. |
+| Shrink the voters to two while one is missing | Then the loss of either survivor stops the cluster even after the third returns. |
+| Keep the last term and index in `/dev/shm`, as a witness that the disk is current | It needs a hook before every reply of Ratis, does not help after a reboot, and is wrong if the disk has run on another machine meanwhile. |
+
+Starting the dead coordinator with an empty disk ends the wait, and five coordinators do not have it.
+
+## Other things that Ratis does not do
+
+| found in the source | what the coordinator does |
+| --- | --- |
+| A linearizable read skips the heartbeat round if one succeeded before at the same commit index (`ReadIndexHeartbeats`). A deposed leader would answer. | Asks a majority for its term on every read. |
+| The watch for replication on all peers uses the match index. | The barrier asks every peer, and each peer first contacts all the others. That also catches a cut between two followers. |
+| Segments are preallocated with zeros, so a torn write is a checksum error and the server does not start. After a power cut that can be every node. | Truncates the open segment, which makes it at worst an old disk. |
+| After a write error the log stays failed, but heartbeats continue. | Closes Ratis and rejoins within the same process. |
+| Its channels have no keepalive. | Replaces a silent connection when the peer answers on the other port. The first version replaced it whenever a peer returned, which also cut a leader's working connections. |
+| An append is checked under the server's lock and written outside it. After a long pause, the buffered stream of one leader and the new stream of another arrive together. The fault tests found a follower that never appended again: `NavigableIndices` had started two appends at once, and chained every later one to the failure. The same class acknowledges a request without writing it if a pending one starts at the same index, and a vote can come between the check and the write. | Turns composed appends off, and handles all incoming Raft requests on one thread. |
+| A repeated append is acknowledged at once if the entries are in memory, possibly before their sync. | Nothing: the leader commits only what it has synced itself, and a follower that loses the entry is an old disk. |
+| A received snapshot is not synced. | Syncs it in `pause()`, which runs just before the rename. |
+| A restarted log appender is no longer counted for commits, and installing a snapshot drops queued writes without completing them. | A stalled leader steps down after 10 s; a stalled follower rejoins after 30 s. |
+
+## Measurements
+
+Two runs of four minutes, with 3 and 5 coordinators under a whole-run campaign, had 31 faults on coordinators in all: kills of one,
+two and all, wiped and rolled-back disks, and pauses of up to 17 s. Of 199,880 results that workers saw acknowledged, none was missing from
+the export and none was counted twice. With all three disks full, acknowledgements stopped; a leader was elected 1.4 s after the first
+coordinator saw free space. In network namespaces, the cluster was healthy within 8 s after partitions of 8, 40 and 70 s, including the
+start of the command that checked it.
+
+With the rule replaced by "trust any disk that has a log", `RejoinIT` fails.
