@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.Rule;
 
 /** The witnesses that one job has found: one for each hypothesis, or more where witnesses gave incomplete evidence. */
 final class CandidateSet {
@@ -35,8 +36,8 @@ final class CandidateSet {
     /** Records that the injected faults are undetermined because of a hypothesis that another search covers. */
     void recordBlocking(int classIndex) {
         if (blocking == null) {
-            blocking =
-                    new Candidate(classIndex, new IntArrayList(workspace.scenario.getInjectedFaults()), LongList.of());
+            blocking = new Candidate(
+                    classIndex, new IntArrayList(workspace.scenario.getInjectedFaults()), LongList.of(), false);
         }
     }
 
@@ -76,6 +77,20 @@ final class CandidateSet {
             return false;
         }
         claims.forEach(this::markWitnessed);
-        return candidates.add(new Candidate(classIndex, faults, claims));
+        return candidates.add(new Candidate(
+                classIndex,
+                faults,
+                claims,
+                hypotheses.stream().anyMatch(hypothesis -> followsRequest(hypothesis.rule()))));
+    }
+
+    private boolean followsRequest(Rule rule) {
+        Rule root = workspace.graph.getRoot();
+        if (rule == root || root.initialState == null) {
+            return true;
+        }
+        Rule parent = rule.parents.get(0);
+        // The rules that the first stage starts are linked, and so numbered, before all others.
+        return parent == root ? rule.index > root.initialState.children.length : followsRequest(parent);
     }
 }

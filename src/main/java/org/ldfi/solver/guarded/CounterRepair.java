@@ -26,6 +26,7 @@ import org.ldfi.solver.guarded.proto.Job;
 final class CounterRepair {
     private static final int MAX_DERIVATIONS = Integer.getInteger("rep", 250);
     private static final int ADDITION_ROUTES_PER_STEP = 4;
+    private static final int MAX_REMOVALS_PER_STEP = Integer.getInteger("rem", 2);
 
     /**
      * A fault set whose run contradicts an assumption.
@@ -77,7 +78,7 @@ final class CounterRepair {
     private boolean tryFaults(IntList faults) {
         workspace.scenario.replaceInjected(IntList.of());
         if (!faults.intStream().allMatch(workspace.scenario::isUndecided)
-                || !(job.getAllowsLargeWitnesses() || workspace.isInScope(faults, job.getSize()))
+                || !(job.hasPacking() || workspace.isInScope(faults, job.getSize()))
                 || !tried.add(new IntOpenHashSet(faults))) {
             return false;
         }
@@ -115,7 +116,7 @@ final class CounterRepair {
         if (contradicting.result()) {
             additions.stream()
                     .filter(addition -> !addition.site().contains(contradicting.site()))
-                    .limit(1)
+                    .limit(Math.min(test.atLeast, MAX_REMOVALS_PER_STEP))
                     .flatMap(addition -> Stream.iterate(
                             addition.site(), site -> !site.contains(contradicting.site()), Site::getParent))
                     .forEach(site -> moves.add(IntList.of(site.getFault(Site.REQUEST))));

@@ -48,6 +48,7 @@ final class FailureGoal implements Goal {
 
     @Override
     public @Nullable Bound findAlarm(int budget) {
+
         return findFailure(workspace, budget);
     }
 

@@ -24,7 +24,7 @@ final class FailureReporter {
 
     private final SearchOptions options;
     private final StrategyContext context;
-    /** The sets of the current size that an enumeration on incomplete lineage has reported. */
+    /** The sets that an enumeration on incomplete lineage has reported. */
     private final Map<SeededSet, BitSet> earlyReports = new HashMap<>();
 
     private boolean hasReports;
@@ -34,8 +34,7 @@ final class FailureReporter {
         this.context = context;
     }
 
-    /** @param isFinal whether this is the last enumeration of its size */
-    void reportSets(JobBatch batch, boolean isFinal, int round) {
+    void reportSets(JobBatch batch, int round) {
         for (JobAnswer answer : batch.getAnswers()) {
             List<Fault> faults =
                     answer.getFaultIdsList().stream().map(Fault::parse).toList();
@@ -44,12 +43,12 @@ final class FailureReporter {
                 for (int index = 0; index < group.getSetCount(); index++) {
                     List<Integer> indexes =
                             group.getFaultsList().subList(index * batch.getSize(), (index + 1) * batch.getSize());
-                    reportSet(group, requests, decodeFaults(faults, indexes), isFinal, round);
+                    reportSet(group, requests, decodeFaults(faults, indexes), batch.isFinal(), round);
                 }
             }
         }
-        if (isFinal) {
-            earlyReports.clear();
+        if (batch.isFinal()) {
+            earlyReports.keySet().removeIf(set -> set.faults().size() == batch.getSize());
         }
     }
 

@@ -54,7 +54,6 @@ public final class GuardedStrategy implements Strategy {
     private int auditedSize;
 
     private int gatheredSize;
-    private boolean isEnumerationFinal;
     private int lastRound;
     private int publishedRound;
     private int publishedClassCount;
@@ -184,7 +183,7 @@ public final class GuardedStrategy implements Strategy {
         roundRunCount = 0;
         gatheredSize = planner.shouldPack() ? options.maxFaults() : enumeratedSize + 1;
         if (determinedSize < gatheredSize) {
-            batches.add(planner.openBatch(JobKind.GATHER, gatheredSize));
+            openBatch(JobKind.GATHER, gatheredSize);
         }
         completeNextSize();
     }
@@ -202,36 +201,30 @@ public final class GuardedStrategy implements Strategy {
     private void completeNextSize() {
         int size = enumeratedSize + 1;
         if (size > options.maxFaults()
-                || batches.stream()
-                        .anyMatch(open -> open.getKind() == JobKind.PROVE || open.getKind() == JobKind.ENUMERATE)) {
+                || batches.stream().anyMatch(open -> open.getKind() == JobKind.PROVE || open.isFinal())) {
             return;
         }
         if (determinedSize >= size) {
             openAudit(size);
-            openEnumeration(size, true);
+            batches.add(planner.openBatch(JobKind.ENUMERATE, size, true));
         } else if (size < gatheredSize) {
-            batches.add(planner.openBatch(JobKind.PROVE, size));
+            openBatch(JobKind.PROVE, size);
         }
     }
 
-    private void openEnumeration(int size, boolean isFinal) {
-        isEnumerationFinal = isFinal;
-        batches.add(planner.openBatch(JobKind.ENUMERATE, size));
+    private void openBatch(JobKind kind, int size) {
+        batches.add(planner.openBatch(kind, size, false));
     }
 
     private void openAudit(int size) {
         while (auditedSize < size) {
-            batches.add(planner.openBatch(JobKind.AUDIT, ++auditedSize));
+            openBatch(JobKind.AUDIT, ++auditedSize);
         }
     }
 
     private void finishBatch(JobBatch batch) {
         if (batch.getKind() == JobKind.ENUMERATE) {
-            reporter.reportSets(batch, isEnumerationFinal, publishedRound);
-            enumeratedSize = isEnumerationFinal ? batch.getSize() : enumeratedSize;
-            if (isEnumerationFinal || determinedSize >= batch.getSize()) {
-                completeNextSize();
-            }
+            finishEnumeration(batch);
         } else if (batch.getKind() == JobKind.AUDIT) {
             return;
         } else if (batch.getCandidateCount() == 0) {
@@ -239,11 +232,37 @@ public final class GuardedStrategy implements Strategy {
             completeNextSize();
         } else if (batch.getKind() == JobKind.PROVE) {
             // A derived failure whose subsets pass is minimal whatever else is open, so it need not wait.
-            openEnumeration(batch.getSize(), false);
+            openBatch(JobKind.ENUMERATE, batch.getSize());
         } else if (roundRunCount == 0 && !ledger.hasUnpublishedResult()) {
             fallBack("a fault set that has run cannot be derived from its own evidence");
         } else {
             candidateCount = batch.getCandidateCount();
+            useIdleWorkers();
+        }
+    }
+
+    private void finishEnumeration(JobBatch batch) {
+        if (batch.getSize() > enumeratedSize) {
+            reporter.reportSets(batch, publishedRound);
+        }
+        if (batch.isFinal()) {
+            enumeratedSize = batch.getSize();
+            completeNextSize();
+        }
+    }
+
+    /** The last rounds leave workers idle. The audit and the confirmations can run there, not in a round of their own. */
+    private void useIdleWorkers() {
+        int spareCount = options.workerCount() - roundRunCount;
+        if (planner.isRoundExpensive()
+                && gatheredSize == options.maxFaults()
+                && auditedSize < gatheredSize
+                && candidateCount < options.workerCount()
+                && spareCount > options.auditCount()) {
+            openAudit(gatheredSize);
+            for (int size = enumeratedSize + 2; size <= gatheredSize; size++) {
+                openBatch(JobKind.ENUMERATE, size);
+            }
         }
     }
 
@@ -255,7 +274,9 @@ public final class GuardedStrategy implements Strategy {
                     options.requests().get(run.getRequestIndex()),
                     FailureReporter.decodeFaults(faults, run.getFaultsList()));
             if (batch.getKind() != JobKind.AUDIT) {
-                requestRun(experiment, run.getPacked() ? Purpose.PACK : Purpose.CANDIDATE, run.getSize());
+                if (roundRunCount < planner.getMaxRunsPerRound()) {
+                    requestRun(experiment, run.getPacked() ? Purpose.PACK : Purpose.CANDIDATE, run.getSize());
+                }
             } else if (context.getJudgement(experiment) == null) {
                 auditSizesByRun.merge(experiment, batch.getSize(), Math::min);
                 context.requestExperiment(experiment, Purpose.AUDIT, batch.getSize(), publishedRound + 1);

@@ -52,7 +52,8 @@ final class IncompleteRuns {
                     && faults.intStream().allMatch(workspace.scenario::isUndecided);
             workspace.scenario.replaceInjected(faults);
             Derivation predicted = workspace.predictRun(classIndex);
-            if (predicted.isPass()) {
+            // A pack may simply be too large for the target to answer.
+            if (predicted.isPass() && (isCandidate || run.hasLostSpans())) {
                 throw new BrokenPromiseException(
                         "a run gave incomplete evidence, although its spans follow rules that were seen to pass");
             }

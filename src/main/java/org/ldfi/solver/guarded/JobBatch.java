@@ -24,13 +24,15 @@ final class JobBatch {
     private final StrategyContext context;
     private final int workerCount;
     private final Job template;
+    private final boolean isFinal;
     private final Long2ObjectMap<Job> openJobs = new Long2ObjectLinkedOpenHashMap<>();
     private final List<Job> deferredJobs = new ArrayList<>();
     private final List<JobAnswer> answers = new ArrayList<>();
     private int candidateCount;
 
     /** Opens {@code partCount} jobs that divide the rules. */
-    JobBatch(StrategyContext context, int workerCount, Job template, int partCount) {
+    JobBatch(StrategyContext context, int workerCount, Job template, int partCount, boolean isFinal) {
+        this.isFinal = isFinal;
         this.context = context;
         this.workerCount = workerCount;
         this.template = template;
@@ -48,6 +50,11 @@ final class JobBatch {
 
     int getSize() {
         return template.getSize();
+    }
+
+    /** Returns whether this enumeration completes its size, because no set of that size reaches a hypothesis. */
+    boolean isFinal() {
+        return isFinal;
     }
 
     boolean hasJob(long jobId) {

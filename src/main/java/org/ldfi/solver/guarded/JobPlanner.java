@@ -5,6 +5,7 @@ import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobKind;
+import org.ldfi.solver.guarded.proto.Packing;
 
 /** Decides whether to pack, and how to size the solver jobs. Its choices affect time and cost, never the answer. */
 final class JobPlanner {
@@ -12,6 +13,15 @@ final class JobPlanner {
     private static final int PACKS_PER_ROUND = Integer.getInteger("packs", 128);
     /** Below this cost of an experiment, packing takes more solver time than it saves. */
     private static final double MIN_PACKED_EXPERIMENT_MS = 1;
+
+    private static final double MIN_SLOW_EXPERIMENT_MS = 2000;
+    private static final int MIN_WITNESSES_PER_PACK = Integer.getInteger("minw", 3);
+    /** The rest of a wave is left for confirmations, audits, solver jobs and workers that fail. */
+    private static final double WAVE_SHARE = 0.88;
+
+    private static final int SEARCH_DEFERRAL_COUNT = Integer.getInteger("skip", 160);
+    private static final int SLOW_SEARCH_DEFERRAL_COUNT = Integer.getInteger("sskip", 1500);
+    private static final int MAX_RULE_PARTS_OF_SLOW_TARGET = Integer.getInteger("sparts", 22);
 
     /** Keeps the work limit of a small graph above the cost of starting a job. */
     private static final int MIN_STATE_COUNT = 5000;
@@ -50,28 +60,53 @@ final class JobPlanner {
         };
     }
 
-    JobBatch openBatch(JobKind kind, int size) {
+    /** Returns whether a round costs far more than the solver, so that idle workers should be spent to save one. */
+    boolean isRoundExpensive() {
+        return totalElapsedMs >= MIN_SLOW_EXPERIMENT_MS * experimentCount;
+    }
+
+    JobBatch openBatch(JobKind kind, int size, boolean isFinal) {
         boolean isByRule = kind == JobKind.GATHER || kind == JobKind.PROVE;
-        int partCount = isByRule && size > 1 || kind == JobKind.GATHER
-                ? Math.min(Math.min(options.workerCount(), MAX_RULE_PARTS), 1 + ledger.getStateCount() / STATES_PER_JOB)
-                : 1;
-        int runCount = 0;
-        if (kind == JobKind.AUDIT) {
-            // Smaller sizes get a smaller audit, since each is a verdict too.
-            runCount = size == options.maxFaults() ? options.auditCount() : (options.auditCount() + 9) / 10;
-        } else if (isByRule && shouldPack()) {
-            boolean fillsWorkers = options.packing() == SearchOptions.Packing.AUTO;
-            runCount = Math.max(PACKS_PER_ROUND, fillsWorkers ? options.workerCount() * 3 / 4 : 0) / partCount;
-        }
-        Job template = Job.newBuilder()
+        int partCount = isByRule && (size > 1 || kind == JobKind.GATHER) ? countRuleParts() : 1;
+        Job.Builder template = Job.newBuilder()
                 .setKind(kind)
                 .setSize(size)
-                .setRunCount(runCount)
-                .setAllowsLargeWitnesses(kind == JobKind.GATHER && runCount > 0)
                 .setWorkLimit((MIN_STATE_COUNT + ledger.getStateCount())
                         * (isByRule ? GOAL_WORK_PER_STATE : ENUMERATION_WORK_PER_STATE))
-                .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++))
+                .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++));
+        if (kind == JobKind.AUDIT) {
+            // Smaller sizes get a smaller audit, since each is a verdict too.
+            template.setSampleCount(
+                    size == options.maxFaults() ? options.auditCount() : (options.auditCount() + 9) / 10);
+        } else if (kind == JobKind.GATHER && shouldPack()) {
+            template.setPacking(planPacking(partCount));
+        }
+        return new JobBatch(context, options.workerCount(), template.build(), partCount, isFinal);
+    }
+
+    /** Each part repeats the bounds of the whole graph, which only an expensive round repays many times over. */
+    private int countRuleParts() {
+        int maxCount = isRoundExpensive() ? MAX_RULE_PARTS_OF_SLOW_TARGET : MAX_RULE_PARTS;
+        return Math.min(Math.min(options.workerCount(), maxCount), 1 + ledger.getStateCount() / STATES_PER_JOB);
+    }
+
+    /** If one wave of the workers is enough for a round of packs, a second wave is better spent on the next round. */
+    int getMaxRunsPerRound() {
+        return shouldPack() && isRoundExpensive() && options.workerCount() >= PACKS_PER_ROUND
+                ? (int) (WAVE_SHARE * options.workerCount())
+                : Integer.MAX_VALUE;
+    }
+
+    private Packing planPacking(int partCount) {
+        boolean fillsOneWave = getMaxRunsPerRound() < Integer.MAX_VALUE;
+        boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
+        int waveCount = getMaxRunsPerRound();
+        return Packing.newBuilder()
+                .setPackCount((savesRounds ? waveCount : PACKS_PER_ROUND) / partCount)
+                .setMinWitnessCount(savesRounds ? 1 : MIN_WITNESSES_PER_PACK)
+                .setMaxPackCount(fillsOneWave ? waveCount / partCount : Integer.MAX_VALUE)
+                .setSearchDeferralCount(
+                        (isRoundExpensive() ? SLOW_SEARCH_DEFERRAL_COUNT : SEARCH_DEFERRAL_COUNT) / partCount)
                 .build();
-        return new JobBatch(context, options.workerCount(), template, partCount);
     }
 }

@@ -19,8 +19,6 @@ final class JobSolver {
 
     private static final double WORK_PER_SET = 60;
     private static final long MIN_BOUNDS_WORK = 100_000;
-    /** With this many witnesses to pack, the searches wait for a later round, which knows more. */
-    private static final int SEARCH_DEFERRAL_COUNT = Integer.getInteger("skip", 20);
 
     private final SearchOptions options;
     private final RequestGroups requestGroups;
@@ -39,7 +37,7 @@ final class JobSolver {
             for (int index = 0; index < domains.size(); index++) {
                 Workspace workspace = new Workspace(options, requestGroups, domains.get(index), true);
                 if (job.getKind() == JobKind.AUDIT) {
-                    int count = (job.getRunCount() + index) / domains.size();
+                    int count = (job.getSampleCount() + index) / domains.size();
                     AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
                 } else if (!solveDomain(workspace)) {
                     return JobAnswer.newBuilder()
@@ -77,7 +75,7 @@ final class JobSolver {
         if (job.getKind() == JobKind.ENUMERATE) {
             return FailureGoal.enumerateSets(workspace, job, answer);
         }
-        CandidateSet candidates = new CandidateSet(workspace, job.getRunCount() > 0);
+        CandidateSet candidates = new CandidateSet(workspace, job.hasPacking());
         LongList unfinishedKeys = findWitnesses(workspace, candidates);
         workspace.scenario.getMeter().setLimit(Long.MAX_VALUE);
         answer.message
@@ -101,7 +99,8 @@ final class JobSolver {
         if (job.getRuleKeysCount() == 0) {
             WitnessPlanner.planWitnesses(workspace, job, candidates);
         }
-        return job.getRunCount() > 0 && candidates.getCandidates().size() > SEARCH_DEFERRAL_COUNT
+        return job.hasPacking()
+                        && candidates.getCandidates().size() > job.getPacking().getSearchDeferralCount()
                 ? LongList.of()
                 : HypothesisGoal.searchRules(workspace, job, candidates);
     }

@@ -1,17 +1,19 @@
 package org.ldfi.solver.guarded;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.SplittableRandom;
-import org.ldfi.lineage.graph.Action;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.Packing;
 
 /**
  * Joins witnesses into runs. A witness joins a pack only if the lineage predicts that the pack then reaches the
@@ -21,127 +23,135 @@ final class Packer {
     /** One run. */
     static final class Pack {
         final int classIndex;
-        /** The size of the first witness, which is the smallest. */
-        final int size;
+        final boolean followsRequest;
+        final LongSet claims = new LongOpenHashSet();
+        /** The size of the smallest witness. */
+        int size;
 
-        final int rootStage;
         IntList faults;
         int witnessCount = 1;
-        final LongSet claims = new LongOpenHashSet();
 
-        Pack(Candidate candidate, int rootStage) {
+        Pack(Candidate candidate) {
             classIndex = candidate.classIndex();
+            followsRequest = candidate.followsRequest();
             size = candidate.faults().size();
             faults = candidate.faults();
-            this.rootStage = rootStage;
+            claims.addAll(candidate.claims());
         }
     }
 
     /** Retries of nested calls multiply, so a pack may have only this many times the spans of the fault-free run. */
-    private static final int MAX_SPAN_GROWTH = Integer.getInteger("growth", 8);
-
-    private static final int MAX_TRIES = Integer.getInteger("tries", 24);
-    private static final int MIN_WITNESSES_PER_PACK = Integer.getInteger("minw", 3);
+    private static final int MAX_SPAN_GROWTH = Integer.getInteger("growth", 5);
+    /** The rejections after which a pack counts as full. */
+    private static final int MAX_REJECTIONS = Integer.getInteger("rej", 48);
 
     private final Workspace workspace;
-    private final SplittableRandom random;
     private final float maxSpanCount;
+    private final Deque<Candidate> queue = new ArrayDeque<>();
     private final List<Pack> packs = new ArrayList<>();
-    private final LongSet claimed = new LongOpenHashSet();
 
-    private Packer(Workspace workspace, long randomSeed) {
+    private Packer(Workspace workspace) {
         this.workspace = workspace;
-        random = new SplittableRandom(randomSeed);
         workspace.scenario.replaceInjected(IntList.of());
         maxSpanCount = MAX_SPAN_GROWTH * workspace.predictRun(0).spanCount;
     }
 
-    /** Spreads {@code candidates} over about {@code job.run_count} packs, or gives each its own if that is 0. */
+    /** Packs {@code candidates} as the job says, smallest first. Those that do not fit wait for the next round. */
     static List<Pack> packCandidates(Workspace workspace, Job job, List<Candidate> candidates) {
-        if (job.getRunCount() == 0) {
-            return candidates.stream().map(candidate -> new Pack(candidate, 0)).toList();
+        if (!job.hasPacking()) {
+            return candidates.stream().map(Pack::new).toList();
         }
-        Packer packer = new Packer(workspace, job.getRandomSeed());
-        int packCount = Math.min(job.getRunCount(), candidates.size() / MIN_WITNESSES_PER_PACK);
-        candidates.stream()
-                .sorted(Comparator.comparingInt(candidate -> candidate.faults().size()))
-                .forEach(candidate -> packer.addCandidate(candidate, packCount));
-        return packer.packs;
+        Packer packer = new Packer(workspace);
+        List<Candidate> ordered = new ArrayList<>(candidates);
+        // Neighbours in the tree tend to exclude each other.
+        Collections.shuffle(ordered, new Random(job.getRandomSeed()));
+        ordered.sort(
+                Comparator.comparingInt(candidate -> Math.min(candidate.faults().size(), job.getSize())));
+        List<Pack> singles = new ArrayList<>();
+        for (Candidate candidate : ordered) {
+            if (packer.mustRunAlone(candidate)) {
+                singles.add(new Pack(candidate));
+            } else {
+                packer.queue.add(candidate);
+            }
+        }
+        Packing packing = job.getPacking();
+        int maxCount = Math.max(packing.getMaxPackCount() / 2, packing.getMaxPackCount() - singles.size());
+        int spreadCount = Math.min(packing.getPackCount(), packer.queue.size() / packing.getMinWitnessCount());
+        packer.fillPacks(Math.min(spreadCount, maxCount), maxCount);
+        return Stream.concat(packer.packs.stream(), singles.stream()).toList();
     }
 
-    private void addCandidate(Candidate candidate, int packCount) {
-        boolean runsAlone = candidate.claims().isEmpty()
+    private boolean mustRunAlone(Candidate candidate) {
+        return candidate.claims().isEmpty()
                 || candidate.claims().longStream().anyMatch(key -> workspace.incompleteRuns.getPackLimit(key) <= 1);
-        if (!runsAlone && claimed.containsAll(candidate.claims())) {
-            return;
+    }
+
+    /** Sparse packs are predicted better, so it first spreads the witnesses evenly over {@code spreadCount} packs. */
+    private void fillPacks(int spreadCount, int maxCount) {
+        while (packs.size() < spreadCount && !queue.isEmpty()) {
+            int share = (queue.size() - 1) / (spreadCount - packs.size()) + 1;
+            extendPack(openPack(), share - 1);
         }
-        workspace.scenario.replaceInjected(candidate.faults());
-        Derivation run = workspace.predictRun(candidate.classIndex());
-        int rootStage = runsAlone ? -1 : findRootStage(run);
-        if (!runsAlone && packs.size() >= packCount && joinSomePack(candidate, rootStage)) {
-            return;
+        for (Pack pack : packs) {
+            extendPack(pack, Integer.MAX_VALUE);
         }
-        Pack pack = new Pack(candidate, rootStage);
+        while (packs.size() < maxCount && !queue.isEmpty()) {
+            extendPack(openPack(), Integer.MAX_VALUE);
+        }
+    }
+
+    private Pack openPack() {
+        Candidate first = queue.remove();
+        Pack pack = new Pack(first);
         packs.add(pack);
-        claimHypotheses(pack, candidate);
+        return pack;
     }
 
-    /**
-     * A later stage of the root usually delivers the evidence. Its witnesses are packed apart, so that a run that
-     * loses its evidence does not take the other hypotheses with it.
-     */
-    private static int findRootStage(Derivation root) {
-        for (Derivation.Step step : root.steps) {
-            if (step.run().undetermined && Objects.requireNonNull(step.state()).action instanceof Action.Stage stage) {
-                return stage.number();
+    private void extendPack(Pack pack, int maxJoinCount) {
+        workspace.scenario.replaceInjected(pack.faults);
+        int joinCount = 0;
+        int rejectionCount = 0;
+        for (int left = queue.size(); left > 0 && joinCount < maxJoinCount && rejectionCount < MAX_REJECTIONS; left--) {
+            Candidate candidate = queue.remove();
+            if (candidate.followsRequest() != pack.followsRequest) {
+                queue.add(candidate);
+            } else if (joinPack(pack, candidate)) {
+                joinCount++;
+            } else {
+                queue.add(candidate);
+                rejectionCount++;
             }
         }
-        return Integer.MAX_VALUE;
     }
 
-    private boolean joinSomePack(Candidate candidate, int rootStage) {
-        int first = packs.isEmpty() ? 0 : random.nextInt(packs.size());
-        int tryCount = 0;
-        for (int index = 0; index < packs.size() && tryCount < MAX_TRIES; index++) {
-            Pack pack = packs.get((first + index) % packs.size());
-            if (pack.rootStage == rootStage) {
-                tryCount++;
-                if (joinPack(pack, candidate)) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
+    /** Requires that the pack's faults are injected, and keeps that so. */
     private boolean joinPack(Pack pack, Candidate candidate) {
-        IntList faults = new IntArrayList(pack.faults);
-        candidate
-                .faults()
-                .intStream()
-                .filter(fault -> !pack.faults.contains(fault))
-                .forEach(faults::add);
-        workspace.scenario.replaceInjected(faults);
-        LongSet reached = new LongOpenHashSet();
-        int packLimit = Integer.MAX_VALUE;
+        IntList faults = Route.unionFaults(pack.faults, candidate.faults());
+        IntList added = faults.subList(pack.faults.size(), faults.size());
+        added.forEach(fault -> workspace.scenario.setInjected(fault, true));
         Derivation run = workspace.predictRun(pack.classIndex);
-        for (Derivation.Hypothesis hypothesis : run.listHypotheses()) {
-            reached.add(hypothesis.key());
-            packLimit = Math.min(packLimit, workspace.incompleteRuns.getPackLimit(hypothesis.key()));
-        }
-        boolean fits = run.spanCount <= maxSpanCount
-                && reached.size() <= packLimit
-                && candidate.claims().longStream().allMatch(key -> reached.contains(key) || claimed.contains(key))
-                && reached.containsAll(pack.claims);
+        boolean fits = run.spanCount <= maxSpanCount && reachesClaims(run, pack, candidate);
         if (fits) {
             pack.faults = faults;
+            pack.size = Math.min(pack.size, candidate.faults().size());
             pack.witnessCount++;
-            claimHypotheses(pack, candidate);
+            pack.claims.addAll(candidate.claims());
+        } else {
+            added.forEach(fault -> workspace.scenario.setInjected(fault, false));
         }
         return fits;
     }
 
-    private void claimHypotheses(Pack pack, Candidate candidate) {
-        candidate.claims().longStream().filter(claimed::add).forEach(pack.claims::add);
+    private boolean reachesClaims(Derivation run, Pack pack, Candidate candidate) {
+        LongSet reached = new LongOpenHashSet(2 * pack.claims.size());
+        int packLimit = Integer.MAX_VALUE;
+        for (Derivation.Hypothesis hypothesis : run.listHypotheses()) {
+            reached.add(hypothesis.key());
+            packLimit = Math.min(packLimit, workspace.incompleteRuns.getPackLimit(hypothesis.key()));
+        }
+        return reached.size() <= packLimit
+                && reached.containsAll(candidate.claims())
+                && reached.containsAll(pack.claims);
     }
 }

@@ -4,8 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -86,7 +84,11 @@ final class RouteMap {
     }
 
     private static Bound findCheapest(Bound[] bounds) {
-        return Collections.min(Arrays.asList(bounds), Comparator.comparingInt(Route::getCost));
+        Bound cheapest = bounds[0];
+        for (Bound bound : bounds) {
+            cheapest = Route.getCost(bound) < Route.getCost(cheapest) ? bound : cheapest;
+        }
+        return cheapest;
     }
 
     private void addEntries(Child child, Start start, Route route) {

@@ -51,7 +51,7 @@ class JobBatchTest {
                 .setSize(3)
                 .setWorkLimit(1)
                 .build();
-        JobBatch batch = new JobBatch(context, 2 + (int) (seed % 3), template, 1);
+        JobBatch batch = new JobBatch(context, 2 + (int) (seed % 3), template, 1, true);
         for (int jobId = 0; !batch.isFinished(); jobId++) {
             Task.Solve task = new Task.Solve(jobId, 0, search.getLineageVersion(), context.jobs.get(jobId));
             batch.acceptAnswer(
@@ -59,7 +59,7 @@ class JobBatchTest {
                     SolverCodec.parseMessage(
                             JobAnswer.parser(), context.worker.solveJob(task).answer()));
         }
-        new FailureReporter(options, context).reportSets(batch, true, 0);
+        new FailureReporter(options, context).reportSets(batch, 0);
 
         List<FaultSet> expected = search.streamFailingSets(1, 0)
                 .map(FailingSet::faults)
