@@ -3,19 +3,29 @@ package org.ldfi.campaign.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.ListRequest;
+import org.ldfi.campaign.proto.LogPosition;
+import org.ldfi.campaign.proto.ReportReply;
+import org.ldfi.campaign.proto.ReportRequest;
 import org.ldfi.campaign.proto.Retention;
 import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.proto.TaskResultMessage;
 
 class CampaignLifecycleTest {
     private final SimulatedCluster cluster = SimulatedCluster.start(
@@ -81,6 +91,33 @@ class CampaignLifecycleTest {
 
         assertThat(id).isEqualTo(lostId);
         assertThat(cluster.awaitEnd(id, 30_000).getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+    }
+
+    @Test
+    void aLeaderWhoseLogIsStalledAcknowledgesNothingAndRefusesReportsBeyondItsBacklog() {
+        AtomicReference<LogPosition> position = new AtomicReference<>();
+        cluster.workers.get(0).pollListener = reply -> position.set(reply.getPosition());
+        cluster.simulator.runUntil(() -> position.get() != null, 2_000);
+        SimulatedCoordinator leader = cluster.getLeader();
+        cluster.consensus.nodes.stream()
+                .filter(node -> !node.equals(leader))
+                .forEach(node -> node.getProcess().kill());
+        ReportRequest request = ReportRequest.newBuilder()
+                .setPosition(position.get())
+                .addReports(TaskReport.newBuilder()
+                        .setResult(TaskResultMessage.newBuilder().setAnswer(ByteString.copyFrom(new byte[1 << 20]))))
+                .build();
+
+        List<CompletableFuture<ReportReply>> replies = Stream.generate(
+                        () -> leader.getCoordinator().report(request))
+                .limit(130)
+                .toList();
+        cluster.simulator.runFor(1_000);
+
+        assertThat(replies.subList(0, 128)).noneMatch(CompletableFuture::isDone);
+        assertThatThrownBy(replies.get(129)::join)
+                .hasCauseInstanceOf(UnavailableException.class)
+                .hasMessageContaining("behind");
     }
 
     private List<String> listKeys() {
