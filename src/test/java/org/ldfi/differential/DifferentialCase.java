@@ -27,6 +27,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
             boolean fellBack,
             boolean hasNotice) {}
 
+    private static final int FAULT_TREE_PERIOD = 16;
     private static final int MAX_PAIRS_FOR_FOUR_FAULTS = 250;
     private static final int MAX_POINTS_FOR_THREE_EXTENDED_FAULTS = 40;
     private static final List<String> EXCLUDED_GLOBS =
@@ -35,6 +36,10 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
     /** Derives the mesh, the options and the opacity from {@code seed}. */
     public static DifferentialCase generateCase(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
+        if (seed % FAULT_TREE_PERIOD == FAULT_TREE_PERIOD - 1) {
+            Mesh tree = FaultTreeGenerator.generateMesh(seed);
+            return generateCase(seed, random, tree, random.nextInt(2, 5), List.of(FaultKind.CRASH));
+        }
         Mesh mesh = HostileMeshGenerator.generate(seed);
         return generateCase(seed, random, mesh, pickMaxFaults(random, mesh), FaultKind.DEFAULTS);
     }
@@ -188,7 +193,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
 
     private static FaultFilter generateFilter(SplittableRandom random, List<FaultKind> allowedKinds) {
         List<FaultKind> kinds = new ArrayList<>(allowedKinds);
-        for (int count = random.nextInt(3); count > 0; count--) {
+        for (int count = random.nextInt(3); count > 0 && kinds.size() > 1; count--) {
             kinds.remove(random.nextInt(kinds.size()));
         }
         List<String> include = random.nextInt(4) == 0 ? List.of("crash:*", "*@1") : List.of();
