@@ -18,6 +18,7 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.story.Stories;
 import org.ldfi.report.story.Story;
+import org.ldfi.report.trace.CallSite;
 import org.ldfi.report.trace.TraceSource;
 
 /**
@@ -98,11 +99,13 @@ final class StoryFileUpdater {
                 .toList());
         List<Request> requests = directory.readManifest().options().requests();
         Set<Fault> seenFaults = new HashSet<>();
+        Set<String> unknownCallPaths = new HashSet<>();
         List<Experiment> experiments = new ArrayList<>();
         directory.forEachFailingSet(set -> {
             boolean hasUnknownCall = set.faults().faults().stream()
-                    .anyMatch(fault ->
-                            seenFaults.add(fault) && graph.findService(fault).isEmpty());
+                    .anyMatch(fault -> seenFaults.add(fault)
+                            && graph.findService(fault).isEmpty()
+                            && unknownCallPaths.add(CallGraph.toCallPath(CallSite.getAttemptPath(fault))));
             if (hasUnknownCall && experiments.size() < MAX_EXPLORATION_COUNT) {
                 experiments.add(
                         new Experiment(set.seed(), requests.get(set.requests().nextSetBit(0)), set.faults()));
