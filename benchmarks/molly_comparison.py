@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints the measured columns of docs/molly.md, and fails unless every campaign's answer equals the oracle's.
 
-Usage: benchmarks/molly_comparison.py [PROTOCOL]...
+Usage: [CRASH_ENCODING=fault] benchmarks/molly_comparison.py [PROTOCOL]...
 """
 
 import json
@@ -33,34 +33,34 @@ def run_command(*command: str) -> subprocess.CompletedProcess[str]:
     return result
 
 
-def measure_campaign(protocol: str, search: str, expected_sets: str) -> str:
+def measure_campaign(protocol: str, expected_sets: str) -> str:
     """Returns the runs up to the first failing one, and the runs of the whole campaign."""
     with tempfile.TemporaryDirectory() as directory:
         # One worker makes the order of runs repeat. Without a failing run, the order does not matter.
-        options = ["--search", search, "--pack", "off", "--audit", "0", "--workers", "1" if expected_sets else "4"]
+        options = ["--pack", "off", "--audit", "0", "--workers", "1" if expected_sets else "4"]
         options += ["--max-faults", str(MAX_FAULTS[protocol]), "--output", directory]
         run_command("examples/molly/molly", protocol, "run", *options)
         if run_command("./ldfi", "fault-sets", directory).stdout != expected_sets:
-            sys.exit(f"{protocol}: the {search} search differs from the oracle")
+            sys.exit(f"{protocol}: the campaign differs from the oracle")
         result = json.loads(Path(directory, "result.json").read_text())
         for finding in result["findings"]:
             if run_command("./ldfi", "replay", directory, finding["id"]).returncode != 0:
                 sys.exit(f"{protocol}: finding {finding['id']} did not replay")
         lines = run_command("./ldfi", "experiments", directory).stdout.splitlines()
     outcomes = [json.loads(line)["outcome"] for line in lines]
-    first_failure = f"{outcomes.index('violation') + 1:,} / " if expected_sets else ""
+    first_failure = f"{outcomes.index('violation') + 1:,}" if expected_sets else ""
     has_fallen_back = any("whole-run" in notice for notice in result["notices"])
-    return f"{first_failure}{len(outcomes):,}" + (" (fell back)" if has_fallen_back else "")
+    return f"{first_failure} | {len(outcomes):,}" + (" (fell back)" if has_fallen_back else "")
 
 
 def main() -> None:
-    print("| protocol | k | minimal sets | guarded | whole-run | exhaustive |")
+    print("| protocol | k | minimal sets | first counterexample | complete | exhaustive |")
     for protocol in sys.argv[1:] or MAX_FAULTS:
         max_faults = str(MAX_FAULTS[protocol])
         options = ["--max-faults", max_faults, "--workers", "4"]
         oracle = run_command("examples/molly/molly", protocol, "exhaustive", *options)
         cells = [protocol, max_faults, str(len(oracle.stdout.splitlines()))]
-        cells += [measure_campaign(protocol, search, oracle.stdout) for search in ("guarded", "whole-run")]
+        cells.append(measure_campaign(protocol, oracle.stdout))
         cells += re.findall(r"from ([\d,]+) experiment", oracle.stderr)
         print("| " + " | ".join(cells) + " |", flush=True)
 

@@ -14,8 +14,9 @@ LATENCY_MS = 1
 MESSAGE_TIMEOUT_MS = 2
 # Longer than a message's timeout, so that a node has no open span when it dies at the end of its turn.
 TURN_MS = 3
-TURN_TIMEOUT_MS = 5
+TURN_TIMEOUT_MS = 8
 ROUND_MS = 10
+STOPPED = "stopped"
 
 
 @dataclass(frozen=True)
@@ -87,19 +88,24 @@ class Node:
 
     def _add_span(self, kind: str, label: str, **fields: object) -> Span:
         stage = len(self._span.children)
-        return self._span.add_child(kind, f"({label}-{stage})", self._span.start_ms, stage=stage, **fields)
+        return self._span.add_child(kind, f"({label}-{stage})", self._span.end_ms, stage=stage, **fields)
 
 
 class Run:
-    """One experiment."""
+    """One experiment.
 
-    def __init__(self, protocol: Protocol, round_count: int, experiment: Experiment) -> None:
+    With `max_lost_leases` above 0, a crash is also available as a lost message: a node renews a lease at the start of
+    each turn, and stops for good if that fails. A run in which more nodes stop is outside the model, and passes.
+    """
+
+    def __init__(self, protocol: Protocol, round_count: int, max_lost_leases: int, experiment: Experiment) -> None:
         for fault in experiment.faults:
             is_turn_crash = fault.startswith("crash-during:") and ".round@" in fault and "/" not in fault
             if not (is_turn_crash or fault.startswith(("crash:", "drop-request:"))):
                 raise SystemExit(f"fault '{fault}' is outside the failure model of docs/molly.md")
         self.protocol = protocol
         self.round_count = round_count
+        self.max_lost_leases = max_lost_leases
         self.faults = experiment.faults
         self.counts: Counter[str] = Counter()
         self.visible_counts: Counter[str] = Counter()
@@ -112,9 +118,11 @@ class Run:
             self.dead_nodes |= dying_nodes
             self.visible_counts = self.counts.copy()
         reports = {name: self.request_report(root, name) for name in self.protocol.rules}
-        states = {name: report.result for name, report in reports.items() if report.children}
+        states = {name: span.result for name, span in reports.items() if span.result not in ("unavailable", STOPPED)}
+        is_in_model = sum(report.result == STOPPED for report in reports.values()) <= self.max_lost_leases
+        violation = self.protocol.find_violation(states) if is_in_model else None
         end_ms = max(report.end_ms for report in reports.values())
-        return root.set_result(self.protocol.find_violation(states) or "pass", end_ms)
+        return root.set_result(violation or "pass", end_ms)
 
     def run_turn(self, root: Span, name: str, round_number: int) -> bool:
         """Returns whether the node dies at the end of this turn. The deadline hides that from the root."""
@@ -128,13 +136,31 @@ class Run:
         handler = self.deliver_request(turn, path, name)
         if handler is None:
             return False
-        for rule_name, rule in self.protocol.rules[name].items():
-            rule(Node(self, name, handler.add_child("internal", rule_name, handler.start_ms), turn.name))
+        if self.max_lost_leases == 0 or self.renew_lease(handler, name, path):
+            stage = len(handler.children)
+            for rule_name, rule in self.protocol.rules[name].items():
+                rule(Node(self, name, handler.add_child("internal", rule_name, handler.end_ms, stage=stage), path))
         handler.end_ms += TURN_MS
         if f"crash-during:{turn.name}" in self.faults:
             return True
         turn.set_result("ok", handler.end_ms + LATENCY_MS)
         return False
+
+    def renew_lease(self, handler: Span, name: str, path: str) -> bool:
+        """Returns whether the node may take its turn."""
+        node = Node(self, name, handler, path)
+        if node.has_fact(STOPPED):
+            return False
+        lease = handler.add_child(
+            "rpc", "lease@1", handler.start_ms, stage=1, timeout_ms=MESSAGE_TIMEOUT_MS, input="lease"
+        )
+        is_renewed = self.deliver_request(lease, f"{path}/{lease.name}", name) is not None
+        handler.end_ms = lease.end_ms
+        if is_renewed:
+            lease.result = "ok"
+        else:
+            node.add_fact(STOPPED)
+        return is_renewed
 
     def request_report(self, root: Span, name: str) -> Span:
         report = root.add_child(
@@ -147,7 +173,9 @@ class Run:
         )
         handler = self.deliver_request(report, report.name, name)
         if handler is not None:
-            report.result = handler.result = self.protocol.describe_state(Node(self, name, handler, report.name))
+            node = Node(self, name, handler, report.name)
+            has_stopped = self.max_lost_leases > 0 and node.has_fact(STOPPED)
+            report.result = handler.result = STOPPED if has_stopped else self.protocol.describe_state(node)
         return report
 
     def deliver_request(self, rpc: Span, path: str, receiver: str) -> Span | None:
