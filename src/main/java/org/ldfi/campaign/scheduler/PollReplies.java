@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.ldfi.campaign.proto.CampaignUpdate;
 import org.ldfi.campaign.proto.HeldCampaign;
 import org.ldfi.campaign.proto.Lease;
@@ -47,8 +46,6 @@ final class PollReplies {
     /** Returns the updates for the worker's outstanding poll, and consumes its granted leases. */
     List<CampaignUpdate> buildUpdates(Session session) {
         Map<Long, CampaignUpdate.Builder> updates = new LinkedHashMap<>();
-        Function<CampaignQueue, CampaignUpdate.Builder> getUpdate = queue -> updates.computeIfAbsent(
-                queue.campaign.getId(), id -> CampaignUpdate.newBuilder().setCampaignId(id));
         for (HeldCampaign held : session.poll.getCampaignsList()) {
             updates.put(
                     held.getCampaignId(),
@@ -57,11 +54,10 @@ final class PollReplies {
                             .setFirstDeltaIndex(held.getLineageVersion()));
         }
         if (isPreloading()) {
-            dispatcher.getQueues().forEach(getUpdate::apply);
+            dispatcher.getQueues().forEach(queue -> getUpdate(updates, queue));
         }
         for (TaskEntry entry : session.grantedEntries) {
-            getUpdate
-                    .apply(entry.queue)
+            getUpdate(updates, entry.queue)
                     .addLeases(Lease.newBuilder()
                             .setTask(SolverCodec.encodeTask(entry.task))
                             .setFreshTarget(!entry.queue
@@ -73,12 +69,16 @@ final class PollReplies {
         session.grantedEntries.clear();
         for (Session.HeldLease lease : session.getLeases()) {
             if (lease.entry().closed) {
-                getUpdate
-                        .apply(lease.entry().queue)
+                getUpdate(updates, lease.entry().queue)
                         .addRevokedTaskIds(lease.entry().task.id());
             }
         }
         return updates.values().stream().map(this::completeUpdate).toList();
+    }
+
+    private static CampaignUpdate.Builder getUpdate(Map<Long, CampaignUpdate.Builder> updates, CampaignQueue queue) {
+        return updates.computeIfAbsent(
+                queue.campaign.getId(), id -> CampaignUpdate.newBuilder().setCampaignId(id));
     }
 
     private CampaignUpdate completeUpdate(CampaignUpdate.Builder update) {

@@ -30,7 +30,8 @@ final class Reporter {
     private final EventLoop loop;
     private final Runnable onAcknowledged;
     private final Deque<TaskReport> queue = new ArrayDeque<>();
-    private final Map<CompletableFuture<ReportReply>, ReportRequest> inFlight = new LinkedHashMap<>();
+    private final Map<Long, ReportRequest> inFlight = new LinkedHashMap<>();
+    private long requestCount;
     private LogPosition position = LogPosition.getDefaultInstance();
     private long backlogBytes;
     private int timeoutCount;
@@ -111,13 +112,14 @@ final class Reporter {
 
     private void sendRequest(ReportRequest request) {
         CompletableFuture<ReportReply> call = service.report(request);
-        inFlight.put(call, request);
+        long requestId = ++requestCount;
+        inFlight.put(requestId, request);
         Calls.awaitReply(
                 loop,
                 call,
                 Calls.scaleTimeout(TIMEOUT_MS, timeoutCount),
                 reply -> {
-                    if (inFlight.remove(call) != null) {
+                    if (inFlight.remove(requestId) != null) {
                         timeoutCount = 0;
                         request.getReportsList().forEach(report -> backlogBytes -= report.getSerializedSize());
                         if (flushDue) {
@@ -127,7 +129,7 @@ final class Reporter {
                     }
                 },
                 failure -> {
-                    if (inFlight.remove(call) != null) {
+                    if (inFlight.remove(requestId) != null) {
                         timeoutCount += call.isCancelled() ? 1 : 0;
                         requeueReports(request);
                         scheduleFlush(Calls.RETRY_DELAY_MS);

@@ -136,7 +136,9 @@ final class LogFile implements Closeable {
             return null;
         }
         ByteBuffer payload = readBytes(offset + HEADER_BYTES, header.getInt(0));
-        return computeChecksum(payload) == header.getInt(4) ? UnsafeByteOperations.unsafeWrap(payload.array()) : null;
+        return computeChecksum(payload.duplicate()) == header.getInt(4)
+                ? UnsafeByteOperations.unsafeWrap(payload)
+                : null;
     }
 
     private boolean hasHeaderAfter(long offset, long fileSize) throws IOException {
