@@ -1,5 +1,7 @@
 package org.ldfi.solver;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import org.ldfi.model.Request;
 public final class RequestGroups {
     private final List<Request> firstRequests = new ArrayList<>();
     private final Map<Request, Integer> groupsByRequest = new HashMap<>();
+    private final List<IntList> requestIndexesByGroup = new ArrayList<>();
     private final int[] groupsByRequestIndex;
 
     public RequestGroups(SearchOptions options) {
@@ -28,9 +31,11 @@ public final class RequestGroups {
             int group = keys.internValue(new Request(attributes));
             if (group == firstRequests.size()) {
                 firstRequests.add(request);
+                requestIndexesByGroup.add(new IntArrayList(1));
                 groupsByRequest.put(request, group);
             }
             groupsByRequestIndex[index] = group;
+            requestIndexesByGroup.get(group).add(index);
         }
     }
 
@@ -58,9 +63,9 @@ public final class RequestGroups {
     /** Returns the indexes of the requests in {@code groups}. */
     public BitSet expandGroups(BitSet groups) {
         BitSet requests = new BitSet();
-        for (int index = 0; index < groupsByRequestIndex.length; index++) {
-            requests.set(index, groups.get(groupsByRequestIndex[index]));
-        }
+        groups.stream()
+                .flatMap(group -> requestIndexesByGroup.get(group).intStream())
+                .forEach(requests::set);
         return requests;
     }
 }

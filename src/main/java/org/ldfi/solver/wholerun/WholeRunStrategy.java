@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
@@ -47,6 +48,9 @@ public final class WholeRunStrategy implements Strategy {
     private final List<RequestClass> classes = new ArrayList<>();
     private final Map<Long, RequestClass[]> classesBySeedAndGroup = new HashMap<>();
     private final Deque<Check> checks = new ArrayDeque<>();
+    /** The classes common to all seeds, or null after a split. Every progress report reads them. */
+    private @Nullable List<BitSet> commonClasses;
+
     private int currentSize;
     /** The classes before this index have generated all their candidates of the current size. */
     private int generatingClassIndex;
@@ -109,6 +113,13 @@ public final class WholeRunStrategy implements Strategy {
     /** Two requests are in one class if they are under every seed. */
     @Override
     public List<BitSet> getRequestClasses() {
+        if (commonClasses == null) {
+            commonClasses = computeCommonClasses();
+        }
+        return commonClasses;
+    }
+
+    private List<BitSet> computeCommonClasses() {
         return partitionGroups(
                         allGroups,
                         group -> classesBySeedAndGroup.values().stream()
@@ -253,6 +264,7 @@ public final class WholeRunStrategy implements Strategy {
             other.pendingCandidates.values().forEach(candidate -> checks.add(new Check(other, candidate)));
         }
         if (parts.size() > 1) {
+            commonClasses = null;
             // A candidate may have been waiting only for groups that have left.
             requestClass
                     .pendingCandidates
