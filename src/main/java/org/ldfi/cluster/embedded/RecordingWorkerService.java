@@ -123,7 +123,8 @@ public final class RecordingWorkerService implements WorkerService, Closeable {
                 .put("incarnation", Long.toHexString(worker.getIncarnation()))
                 .put("request_id", requestId)
                 .put("campaign_id", report.getCampaignId())
-                .put("task_id", report.getTaskId());
+                .put("task_id", report.getTaskId())
+                .put("elapsed_us", report.getElapsedUs());
         TaskMessage task = tasksByKey.getOrDefault(
                 List.of(report.getCampaignId(), report.getTaskId()), TaskMessage.getDefaultInstance());
         line.put("kind", task.hasJob() ? "solver-job" : "experiment");
