@@ -102,7 +102,7 @@ record Mutation(String name, String className, String original, String replaceme
             new Mutation(
                     "a coarse bound ends the branch",
                     BRANCHING,
-                    "return visitAllBranches(classes, budget, excluded);",
+                    "return visitAllBranches(classes, budget);",
                     "return true;"),
             new Mutation(
                     "cached bounds ignore excluded faults",
