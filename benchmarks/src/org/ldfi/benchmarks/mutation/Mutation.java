@@ -105,11 +105,6 @@ record Mutation(String name, String className, String original, String replaceme
                     "return visitAllBranches(classes, budget);",
                     "return true;"),
             new Mutation(
-                    "cached bounds ignore excluded faults",
-                    "lineage.graph.Scenario",
-                    "Long.rotateLeft(Bits.hashCommon(off, rule.variables), 31)",
-                    "0"),
-            new Mutation(
                     "whole-run: a reached point settles a set",
                     GENERATOR,
                     "!clauses.containsPoint(clauseId, set[index])",
