@@ -75,6 +75,7 @@ final class LeaderChannel implements AutoCloseable {
         return reply;
     }
 
+    @SuppressWarnings("CollectionUndefinedEquality") // Futures are meant to be compared by reference.
     private static <Q, R> void send(Leader to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
         to.pendingReplies().add(reply);
         CompletableFuture<R> call = Rpc.call(to.channel(), method, request, CALL_TIMEOUT);
