@@ -29,8 +29,8 @@ import org.ldfi.solver.guarded.proto.Part;
 final class BranchAndBound {
     private static final int MIN_BRANCHES_TO_SPLIT = 6;
 
-    private static final int MAX_UNRANKED_FAULTS = Integer.getInteger("unranked", 8);
-    private static final int WORK_PER_DERIVATION = Integer.getInteger("wpd", 100);
+    private static final int MAX_UNRANKED_FAULTS = 8;
+    private static final int WORK_PER_DERIVATION = 100;
     /** The cost of tracking a second counter, in sets times spans, and the factor for each further one. */
     private static final double SECOND_COUNTER_COST = 2e5;
 

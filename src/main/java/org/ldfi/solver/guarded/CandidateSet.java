@@ -16,8 +16,11 @@ import org.ldfi.lineage.graph.Rule;
 
 /** The witnesses that one job has found: one for each hypothesis, or more where witnesses gave incomplete evidence. */
 final class CandidateSet {
+    private static final int MAX_REJECTED_SETS = 500;
+
     private final Workspace workspace;
-    private final boolean packing;
+    private boolean packing;
+    private int rejectedCount;
     private final List<Candidate> candidates = new ArrayList<>();
     private final Set<IncompleteRuns.Key> candidateKeys = new HashSet<>();
     private final Long2IntOpenHashMap witnessCounts = new Long2IntOpenHashMap();
@@ -41,6 +44,11 @@ final class CandidateSet {
         }
     }
 
+    /** Accepts, from now on, witnesses that hold a failing set. */
+    void allowLargeWitnesses() {
+        packing = true;
+    }
+
     boolean needsWitness(long hypothesisKey) {
         return witnessCounts.get(hypothesisKey) < workspace.incompleteRuns.getWitnessQuota(hypothesisKey);
     }
@@ -54,16 +62,15 @@ final class CandidateSet {
     boolean isWorthRunning(int classIndex, List<Derivation.Hypothesis> hypotheses) {
         boolean mayLoseEvidence = hypotheses.stream()
                 .anyMatch(hypothesis -> workspace.incompleteRuns.getWitnessQuota(hypothesis.key()) > 1);
-        // In a pack, a superset of a failing set costs nothing, and spares the search for a better witness.
-        if (!workspace.isInScope(workspace.scenario.getInjectedFaults(), workspace.options.maxFaults())) {
-            // It runs as a pack, so an incomplete run must not be repeated.
-            return hypotheses.stream()
-                    .allMatch(
-                            hypothesis -> workspace.incompleteRuns.getPackLimit(hypothesis.key()) >= hypotheses.size());
+        // A superset of a failing set costs nothing in a pack. Alone, it is worth a run once the search for a better
+        // witness has become long.
+        if (!mayLoseEvidence && (packing || rejectedCount > MAX_REJECTED_SETS)) {
+            return true;
         }
-        return (packing && !mayLoseEvidence)
-                || !(workspace.incompleteRuns.contains(classIndex, workspace.scenario.getInjectedFaults())
-                        || workspace.hasSubset(classIndex, status -> status == Workspace.Status.FAIL));
+        boolean isRejected = workspace.hasSubset(classIndex, status -> status == Workspace.Status.FAIL)
+                || workspace.incompleteRuns.contains(classIndex, workspace.scenario.getInjectedFaults());
+        rejectedCount += isRejected ? 1 : 0;
+        return !isRejected;
     }
 
     /** Adds the injected faults as the witness of those of {@code hypotheses} that still need one, if any do. */

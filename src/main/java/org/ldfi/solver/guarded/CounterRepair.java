@@ -24,9 +24,9 @@ import org.ldfi.solver.guarded.proto.Job;
  * search over derived runs.
  */
 final class CounterRepair {
-    private static final int MAX_DERIVATIONS = Integer.getInteger("rep", 250);
+    private static final int MAX_DERIVATIONS = 250;
     private static final int ADDITION_ROUTES_PER_STEP = 4;
-    private static final int MAX_REMOVALS_PER_STEP = Integer.getInteger("rem", 2);
+    private static final int MAX_REMOVALS_PER_STEP = 2;
 
     /**
      * A fault set whose run contradicts an assumption.

@@ -10,25 +10,26 @@ import org.ldfi.solver.guarded.proto.Packing;
 /** Decides whether to pack, and how to size the solver jobs. Its choices affect time and cost, never the answer. */
 final class JobPlanner {
     /** The packs of one round, if the workers are no reason to use more. Fewer packs collide more and add rounds. */
-    private static final int PACKS_PER_ROUND = Integer.getInteger("packs", 128);
+    private static final int PACKS_PER_ROUND = 128;
     /** Below this cost of an experiment, packing takes more solver time than it saves. */
     private static final double MIN_PACKED_EXPERIMENT_MS = 1;
 
     private static final double MIN_SLOW_EXPERIMENT_MS = 2000;
-    private static final int MIN_WITNESSES_PER_PACK = Integer.getInteger("minw", 3);
+    private static final int MIN_WITNESSES_PER_PACK = 3;
     /** The rest of a wave is left for confirmations, audits, solver jobs and workers that fail. */
     private static final double WAVE_SHARE = 0.88;
 
-    private static final int SEARCH_DEFERRAL_COUNT = Integer.getInteger("skip", 160);
-    private static final int SLOW_SEARCH_DEFERRAL_COUNT = Integer.getInteger("sskip", 1500);
-    private static final int MAX_RULE_PARTS_OF_SLOW_TARGET = Integer.getInteger("sparts", 22);
+    private static final int SEARCH_DEFERRAL_COUNT = 160;
+    private static final int SLOW_SEARCH_DEFERRAL_COUNT = 1500;
+    private static final int MANY_RULE_PARTS = 22;
+    private static final int LARGE_STATE_COUNT = 100_000;
 
     /** Keeps the work limit of a small graph above the cost of starting a job. */
     private static final int MIN_STATE_COUNT = 5000;
 
     private static final int STATES_PER_JOB = 1000;
-    private static final int MAX_RULE_PARTS = Integer.getInteger("parts", 8);
-    private static final long GOAL_WORK_PER_STATE = Long.getLong("gw", 60);
+    private static final int FEW_RULE_PARTS = 8;
+    private static final long GOAL_WORK_PER_STATE = 60;
     private static final long ENUMERATION_WORK_PER_STATE = 200;
 
     private final SearchOptions options;
@@ -84,9 +85,10 @@ final class JobPlanner {
         return new JobBatch(context, options.workerCount(), template.build(), partCount, isFinal);
     }
 
-    /** Each part repeats the bounds of the whole graph, which only an expensive round repays many times over. */
+    /** Each part repeats the bounds of the whole graph, which only an expensive round or a large graph repays. */
     private int countRuleParts() {
-        int maxCount = isRoundExpensive() ? MAX_RULE_PARTS_OF_SLOW_TARGET : MAX_RULE_PARTS;
+        int maxCount =
+                isRoundExpensive() || ledger.getStateCount() > LARGE_STATE_COUNT ? MANY_RULE_PARTS : FEW_RULE_PARTS;
         return Math.min(Math.min(options.workerCount(), maxCount), 1 + ledger.getStateCount() / STATES_PER_JOB);
     }
 

@@ -11,6 +11,7 @@ import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
+import org.ldfi.solver.guarded.proto.Packing;
 
 /** Solves one job for each domain of the lineage. */
 final class JobSolver {
@@ -99,10 +100,25 @@ final class JobSolver {
         if (job.getRuleKeysCount() == 0) {
             WitnessPlanner.planWitnesses(workspace, job, candidates);
         }
-        return job.hasPacking()
-                        && candidates.getCandidates().size() > job.getPacking().getSearchDeferralCount()
-                ? LongList.of()
-                : HypothesisGoal.searchRules(workspace, job, candidates);
+        if (job.hasPacking()
+                && candidates.getCandidates().size() > job.getPacking().getSearchDeferralCount()) {
+            return LongList.of();
+        }
+        LongList unfinishedKeys = HypothesisGoal.searchRules(workspace, job, candidates);
+        if (!unfinishedKeys.isEmpty()
+                && !job.hasPacking()
+                && job.getKind() == JobKind.GATHER
+                && job.getRuleKeysCount() == 0) {
+            // One run with a few more faults can save hours of proving that fewer do not reach a hypothesis.
+            candidates.allowLargeWitnesses();
+            Job large = job.toBuilder()
+                    .setRules(Parts.createPart(0, 1))
+                    .addAllRuleKeys(unfinishedKeys)
+                    .setPacking(Packing.getDefaultInstance())
+                    .build();
+            WitnessPlanner.planWitnesses(workspace, large, candidates);
+        }
+        return unfinishedKeys;
     }
 
     private void addRuns(Workspace workspace, Packer.Pack pack) {

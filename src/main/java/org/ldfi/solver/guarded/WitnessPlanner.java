@@ -27,7 +27,8 @@ final class WitnessPlanner {
         routes = new RouteMap(
                 workspace,
                 job.getSize(),
-                (rule, key) -> Parts.contains(job.getRules(), key) || Parts.contains(job.getRules(), rule.key));
+                (rule, key) -> Parts.containsRule(job, rule)
+                        || (job.getRuleKeysCount() == 0 && Parts.contains(job.getRules(), key)));
     }
 
     /**

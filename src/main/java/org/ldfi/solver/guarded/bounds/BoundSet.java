@@ -11,7 +11,7 @@ import org.ldfi.lineage.graph.Keys;
 final class BoundSet {
     private static final int LINEAR_SEARCH_LIMIT = 12;
     /** Several tracked counters multiply the number of event signatures; past this size, new bounds lose their events. */
-    private static final int MAX_EXACT_CHAINS = Integer.getInteger("chains", 256);
+    private static final int MAX_EXACT_CHAINS = 256;
 
     private static final long GOAL_KEY = 1L << 40;
 
