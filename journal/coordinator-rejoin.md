@@ -65,7 +65,8 @@ Starting the dead coordinator with an empty disk ends the wait, and five coordin
 | An append is checked under the server's lock and written outside it. After a long pause, the buffered stream of one leader and the new stream of another arrive together. The fault tests found a follower that never appended again: `NavigableIndices` had started two appends at once, and chained every later one to the failure. The same class acknowledges a request without writing it if a pending one starts at the same index, and a vote can come between the check and the write. | Turns composed appends off, and handles all incoming Raft requests on one thread. |
 | A repeated append is acknowledged at once if the entries are in memory, possibly before their sync. | Nothing: the leader commits only what it has synced itself, and a follower that loses the entry is an old disk. |
 | A received snapshot is not synced. | Syncs it in `pause()`, which runs just before the rename. |
-| A restarted log appender is no longer counted for commits, and installing a snapshot drops queued writes without completing them. | A stalled leader steps down after 10 s; a stalled follower rejoins after 30 s. |
+| The log appender reads a follower's next index twice, and a reply in between fails an assertion. That happened once in ten failovers. The replacement appender is not counted for commits, so the cluster looks healthy and cannot lose the other follower. | Skips that one request (`RatisRpcType`). The race has no test, since it cannot be triggered from outside. |
+| Any other exception replaces the appender in the same way, and installing a snapshot drops queued writes without completing them. | A stalled leader steps down after 10 s; a stalled follower rejoins after 30 s. |
 
 ## Measurements
 

@@ -13,7 +13,6 @@ import org.ldfi.campaign.CampaignClient;
 import org.ldfi.cluster.TestCluster;
 import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.launch.ClusterReport;
-import org.ldfi.files.SyncedFiles;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -67,7 +66,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
             }
             printResidentSizes(cluster);
         }
-        SyncedFiles.deleteTree(directory);
+        System.out.println("The logs of the nodes are in " + directory);
         return 0;
     }
 

@@ -1,6 +1,7 @@
 package org.ldfi.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.ldfi.cluster.TestCluster.TIMEOUT;
 import static org.ldfi.cluster.TestCluster.execute;
@@ -12,9 +13,12 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.PidFile;
 import org.ldfi.cluster.launch.Addresses;
 import org.ldfi.cluster.launch.ClusterReport;
+import org.ldfi.model.InputException;
 
 class AdministrationIT {
     @TempDir
@@ -86,6 +90,46 @@ class AdministrationIT {
                             "--output",
                             directory.resolve("output"))
                     .assertExitCode(1);
+        }
+    }
+
+    @Test
+    void aWorkerOutlivesARestorationAndAClientOfTheEarlierEpochIsRefused() throws IOException {
+        Path backup = directory.resolve("backup");
+        Path output = directory.resolve("output");
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.startAll("--coordinators", 1, "--workers", 1);
+            long workerPid = cluster.getPid("worker-0");
+            cluster.administer("backup", backup).assertExitCode(0);
+            execute(
+                            "submit",
+                            "examples/playback-small.yaml",
+                            "--experiment-delay",
+                            "1s",
+                            "--cluster",
+                            cluster.getRoot())
+                    .assertExitCode(0);
+            try (RemoteCluster remote = RemoteCluster.connect(cluster.getRoot())) {
+                CampaignClient client = new CampaignClient(remote.getClient(), TIMEOUT);
+                await().atMost(TIMEOUT)
+                        .until(() -> client.getStatus(1).getSummary().getExperimentCount() > 0);
+
+                cluster.kill("coordinator-0");
+                cluster.administer("restore", backup).assertExitCode(0);
+                cluster.startAll();
+                // This campaign gets the id of the one that the worker had loaded.
+                cluster.administer("register-target", "--name", "example", "examples/example.yaml")
+                        .assertExitCode(0);
+                execute("run", "--target", "example", "--cluster", cluster.getRoot(), "--output", output)
+                        .assertExitCode(1);
+
+                assertThatThrownBy(() -> client.getStatus(1))
+                        .isInstanceOf(InputException.class)
+                        .hasMessageContaining("restored");
+            }
+            assertThat(execute("fault-sets", output).out())
+                    .isEqualTo(Files.readString(Path.of("examples/expected/example.seed1.request0.k3.txt")));
+            assertThat(cluster.getPid("worker-0")).isEqualTo(workerPid);
         }
     }
 

@@ -1,7 +1,9 @@
 package org.ldfi.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cli.ExitCode;
@@ -24,8 +26,12 @@ abstract class DirectoryCommand extends Subcommand {
     public final Integer call() throws IOException, InterruptedException {
         try {
             return run(new ClusterDirectory(root));
+        } catch (NoSuchFileException e) {
+            throw new InputException(e.getFile() + ": no such file or directory", e);
+        } catch (AccessDeniedException e) {
+            throw new InputException(e.getFile() + ": permission denied", e);
         } catch (FileSystemException e) {
-            throw new InputException(e.getClass().getSimpleName() + ": " + e.getMessage(), e);
+            throw new InputException(String.valueOf(e.getMessage()), e);
         } catch (UnavailableException e) {
             getErr().println("ldfi: the cluster is unavailable: " + e.getMessage());
             return ExitCode.INCOMPLETE;

@@ -72,8 +72,11 @@ public final class Launcher {
     }
 
     private List<String> createWorkerCommand(String name) {
-        // Busy workers must not delay the coordinators' heartbeats.
-        List<String> command = new ArrayList<>(List.of("nice", "-n", "15"));
+        List<String> command = new ArrayList<>();
+        if (config.workerCount() * config.workerSlots() > Runtime.getRuntime().availableProcessors()) {
+            // Busy workers must not delay the coordinators' heartbeats.
+            command.addAll(List.of("nice", "-n", "10"));
+        }
         addJava(command, options.sizing().listWorkerOptions(config.workerSlots()), options.workerJvmOptions());
         command.addAll(List.of("worker", "--dir", directory.root().toString(), "--name", name));
         if (options.hasHistory()) {

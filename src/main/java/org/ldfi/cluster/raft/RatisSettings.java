@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -59,6 +60,7 @@ final class RatisSettings {
 
     static RaftProperties createProperties(Member member) {
         RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new RatisRpcType());
         RaftServerConfigKeys.setStorageDir(
                 properties, List.of(member.store().getRaftDirectory().toFile()));
         GrpcConfigKeys.Server.setHost(properties, member.bindHost());

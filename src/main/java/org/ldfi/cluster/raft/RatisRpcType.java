@@ -1,0 +1,56 @@
+package org.ldfi.cluster.raft;
+
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC transport of Ratis, with one fix in its log appender. Ratis instantiates this class by its name. */
+public final class RatisRpcType implements RpcType {
+    @Override
+    public String name() {
+        return RatisRpcType.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+        return new GrpcFactory(parameters) {
+            @Override
+            public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+                return new Appender(server, state, follower);
+            }
+        };
+    }
+
+    private static final class Appender extends GrpcLogAppender {
+        Appender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+            super(server, state, follower);
+        }
+
+        /**
+         * Ratis reads the follower's next index twice, and fails an assertion if a reply has changed it in between. It
+         * would then replace the appender by one whose acknowledgements do not count for the rest of the term.
+         */
+        @Override
+        public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+                throws RaftLogIOException {
+            long nextIndex = getFollower().getNextIndex();
+            try {
+                return super.newAppendEntriesRequest(callId, heartbeat);
+            } catch (IllegalStateException e) {
+                if (getFollower().getNextIndex() == nextIndex) {
+                    throw e;
+                }
+                return null;
+            }
+        }
+    }
+}
