@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import org.ldfi.model.SpanKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ public sealed interface Action {
 
     /** Ends the span, {@code tailMs} after its last stage, or after its start if it is opaque. */
     record End(String result, long tailMs) implements Action {}
+
+    /** The first action of a race. Each branch that was seen to start is a successor, a stage with that one child. */
+    record Race(SpanKind.Race kind) implements Action {}
 
     /** The first action of an opaque rule: continues by the history of the enclosing spans. */
     record SelectByContext() implements Action {}

@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import org.ldfi.lineage.graph.proto.RaceMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -22,8 +23,10 @@ public final class ActionCodec {
             stage.children().forEach(child -> builder.addChildren(encodeChild(child)));
         } else if (action instanceof Action.End end) {
             message.getEndBuilder().setResult(end.result()).setTailMs(end.tailMs());
-        } else {
-            message.setSelectByContext(true);
+        } else if (action instanceof Action.Race race) {
+ message.setRace(encodeRace(race.kind()));
+ } else {
+ message.setSelectByContext(true);
         }
         String content = message.build().toByteString().toString(StandardCharsets.ISO_8859_1);
         return message.setKey(Keys.hashText(content)).build();
@@ -42,7 +45,8 @@ public final class ActionCodec {
                                 : null);
             case END ->
                 new Action.End(message.getEnd().getResult(), message.getEnd().getTailMs());
-            case SELECT_BY_CONTEXT -> new Action.SelectByContext();
+            case RACE -> new Action.Race(decodeRace(message.getRace()));
+ case SELECT_BY_CONTEXT -> new Action.SelectByContext();
             case KIND_NOT_SET -> throw new IllegalArgumentException("action " + message.getKey() + " has no kind");
         };
     }
@@ -56,6 +60,21 @@ public final class ActionCodec {
 
     public static SpanKind.AttributeTest decodeTest(AttributeTestMessage message) {
         return new SpanKind.AttributeTest(message.getKey(), List.copyOf(message.getValuesList()));
+    }
+
+    private static RaceMessage encodeRace(SpanKind.Race race) {
+        RaceMessage.Builder message = RaceMessage.newBuilder().addAllSuccesses(race.successes()).setMinSuccess(race.minSuccess());
+        race.branches().forEach(branch -> message.addBranchesBuilder().setName(branch.name()).setOffsetMs(branch.offsetMs()));
+        Optional.ofNullable(race.failureResult()).ifPresent(message::setFailureResult);
+        return message.build();
+    }
+
+    private static SpanKind.Race decodeRace(RaceMessage message) {
+        return new SpanKind.Race(
+                message.getBranchesList().stream().map(branch -> new SpanKind.Race.Branch(branch.getName(), branch.getOffsetMs())).toList(),
+                List.copyOf(message.getSuccessesList()),
+                message.getMinSuccess(),
+                message.hasFailureResult() ? message.getFailureResult() : null);
     }
 
     private static ChildMessage encodeChild(ChildSpec child) {
@@ -75,7 +94,9 @@ public final class ActionCodec {
             Optional.ofNullable(rpc.input()).ifPresent(builder::setInput);
         } else if (kind instanceof SpanKind.Deadline deadline) {
             message.setDeadlineMs(deadline.timeoutMs());
-        } else if (kind instanceof SpanKind.CounterAdd add) {
+        } else if (kind instanceof SpanKind.Race race) {
+ message.setRace(encodeRace(race));
+ } else if (kind instanceof SpanKind.CounterAdd add) {
             message.setCounterAdd(add.key());
         } else if (kind instanceof SpanKind.CounterTest test) {
             message.getCounterTestBuilder()
@@ -113,7 +134,8 @@ public final class ActionCodec {
                         rpc.getLatencyMs(),
                         rpc.hasInput() ? rpc.getInput() : null);
             case DEADLINE_MS -> new SpanKind.Deadline(message.getDeadlineMs());
-            case COUNTER_ADD -> new SpanKind.CounterAdd(message.getCounterAdd());
+            case RACE -> decodeRace(message.getRace());
+ case COUNTER_ADD -> new SpanKind.CounterAdd(message.getCounterAdd());
             case COUNTER_TEST -> new SpanKind.CounterTest(test.getKey(), test.getAtLeast(), test.getFinal());
             case ATTRIBUTE_TEST -> decodeTest(message.getAttributeTest());
             case KIND_NOT_SET -> throw new IllegalArgumentException("child " + message.getName() + " has no kind");

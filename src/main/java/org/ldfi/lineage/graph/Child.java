@@ -14,7 +14,7 @@ public abstract sealed class Child {
         this.slotKey = spec.getSlotKey();
     }
 
-    /** A span that follows a rule. */
+    /** A span that follows a rule: an internal span or a race. */
     public static final class Internal extends Child {
         public final Rule rule;
 

@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import org.ldfi.model.SpanKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,10 @@ public final class Deriver {
         Derivation run = cache.get(rule, inputHash);
         if (run == null || !history.agreesWith(run, startMs)) {
             scenario.getMeter().addWork(WORK_PER_RULE);
-            run = followAlternatives(rule, site, context, startMs);
+            State first = rule.initialState;
+            run = first != null && first.action instanceof Action.Race race
+                    ? deriveRace(first, race.kind(), site, context, startMs)
+                    : followAlternatives(rule, site, context, startMs);
             cache.put(rule, inputHash, run);
         }
         return run;
@@ -111,6 +115,35 @@ public final class Deriver {
         return state != null && state.action instanceof Action.End end
                 ? new Derivation(state.result, stageStartMs + end.tailMs(), steps, hypothesis, state)
                 : createUnknown(steps, hypothesis);
+    }
+
+    /** A branch that nobody has seen to start is a hypothesis. It never ends, and the others may still decide. */
+    private Derivation deriveRace(State race, SpanKind.Race kind, Site site, long context, long startMs) {
+        int firstStep = stepStack.size();
+        RaceTally tally = new RaceTally(kind);
+        Derivation.Hypothesis hypothesis = null;
+        for (SpanKind.Race.Branch branch : RaceTally.sortBranches(kind)) {
+            if (!tally.isStarted(branch)) {
+                break;
+            }
+            long guard = RaceTally.getGuard(branch.name());
+            State state = race.getSuccessor(guard);
+            if (state == null) {
+                tally.addBranch(branch, null, 0);
+                if (hypothesis == null) {
+                    hypothesis = new Derivation.Hypothesis(Keys.getStateKey(race.key, guard), race.rule, branch.offsetMs());
+                }
+            } else {
+                Derivation run = deriveChild(state.children[0], site, state.extendContext(context), startMs + branch.offsetMs());
+                stepStack.add(new Derivation.Step(state.children[0], state, branch.offsetMs(), run));
+                String result = run.result == Derivation.UNKNOWN ? null : graph.getResults().getName(run.result);
+                tally.addBranch(branch, result, branch.offsetMs() + run.durationMs);
+            }
+        }
+        String result = tally.computeResult();
+        return result == null
+                ? createUnknown(popSteps(firstStep), hypothesis)
+                : new Derivation(graph.getResults().getId(result), tally.computeEndMs(), popSteps(firstStep), hypothesis, null);
     }
 
     private Derivation deriveChild(Child child, Site site, long context, long startMs) {

@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import java.util.Optional;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -116,7 +117,10 @@ public final class LineageGraph {
                 ? stage.children().stream().map(spec -> internChild(rule, spec)).toArray(Child[]::new)
                 : new Child[0];
         int result = action instanceof Action.End end ? results.intern(end.result()) : -1;
-        opaqueRuleSeen |= action instanceof Action.SelectByContext;
+        if (action instanceof Action.Race race) {
+ Optional.ofNullable(race.kind().failureResult()).ifPresent(results::intern);
+ }
+ opaqueRuleSeen |= action instanceof Action.SelectByContext;
         State state = new State(key, rule, action, children, result);
         states.put(key, state);
         return state;
@@ -136,7 +140,7 @@ public final class LineageGraph {
 
     private Child linkChild(Rule owner, RuleScope scope, ChildSpec spec) {
         SpanKind kind = spec.kind();
-        if (kind instanceof SpanKind.Internal) {
+        if (kind instanceof SpanKind.Internal || kind instanceof SpanKind.Race) {
             return new Child.Internal(spec, linkRule(owner, scope.enter(spec)));
         } else if (kind instanceof SpanKind.Rpc rpc) {
             Rule handler = linkRule(owner, scope.enter(spec));

@@ -29,7 +29,12 @@ public final class ResultTable {
         return id;
     }
 
-    public String getName(int id) {
+    /** Requires a result that the graph holds. */
+ public int getId(String result) {
+ return names.findId(result);
+ }
+
+ public String getName(int id) {
         return names.getValues().get(id);
     }
 

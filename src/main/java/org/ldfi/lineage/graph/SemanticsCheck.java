@@ -63,8 +63,8 @@ final class SemanticsCheck {
                     deadline.timeoutMs(),
                     children.get(0).getResult(),
                     children.get(0).getEndMs());
-        } else if (kind instanceof SpanKind.Race) {
-            throw new BrokenPromiseException("the guarded search does not derive races");
+        } else if (kind instanceof SpanKind.Race race) {
+ checkRace(span, race);
         } else if (kind instanceof SpanKind.CounterAdd add) {
             checkLeaf(span, Results.OK);
             additionTimes.computeIfAbsent(add.key(), key -> new LongArrayList()).add(span.getStartMs());
@@ -90,6 +90,22 @@ final class SemanticsCheck {
             answeredMs = handler.getEndMs();
         }
         checkLimit(span, rpc.timeoutMs(), result, dropped ? Derivation.NEVER_MS : answeredMs + rpc.latencyMs());
+    }
+
+    private static void checkRace(TraceNode span, SpanKind.Race race) {
+        Map<String, TraceNode> childrenByName = new HashMap<>();
+        span.getChildren().forEach(child -> childrenByName.put(child.getName(), child));
+        RaceTally tally = new RaceTally(race);
+        for (SpanKind.Race.Branch branch : RaceTally.sortBranches(race)) {
+            TraceNode child = childrenByName.get(branch.name());
+            require(span, tally.isStarted(branch) == (child != null));
+            if (child != null) {
+                require(span, child.getStartMs() == span.getStartMs() + branch.offsetMs());
+                tally.addBranch(branch, child.getResult(), child.getEndMs() - span.getStartMs());
+            }
+        }
+        require(span, span.getEndMs() == span.getStartMs() + tally.computeEndMs());
+        require(span, span.getResult().equals(tally.computeResult()));
     }
 
     private static void checkLimit(TraceNode span, long timeoutMs, String innerResult, long innerEndMs) {

@@ -100,6 +100,16 @@ final class TraceReducer {
         addAlternative(span, sourceKey, guard, new Action.End(span.getResult(), span.getEndMs() - span.getStartMs()));
     }
 
+    private void reduceRace(TraceNode span, SpanKind.Race race, RuleScope scope, long context) {
+        long raceKey = addAlternative(span, 0, scope.key(), new Action.Race(race));
+        for (TraceNode child : span.getChildren()) {
+            ChildSpec spec = describeChild(child, span.getStartMs());
+            Action stage = new Action.Stage(child.getStage(), List.of(spec), null);
+            long branchKey = addAlternative(span, raceKey, RaceTally.getGuard(child.getName()), stage);
+            reduceChild(child, spec, scope, State.extendContext(context, branchKey, stage));
+        }
+    }
+
     private void reduceChild(TraceNode span, ChildSpec spec, RuleScope scope, long context) {
         if (spec.kind() instanceof SpanKind.Internal) {
             reduceRule(span, scope.enter(spec), context, false);
@@ -108,7 +118,9 @@ final class TraceReducer {
             for (TraceNode handler : span.getChildren()) {
                 reduceRule(handler, scope.enter(spec), lacksInput ? context : 0, lacksInput);
             }
-        } else if (spec.kind() instanceof SpanKind.Deadline) {
+        } else if (spec.kind() instanceof SpanKind.Race race) {
+ reduceRace(span, race, scope.enter(spec), context);
+ } else if (spec.kind() instanceof SpanKind.Deadline) {
             reduceChild(span.getChildren().get(0), spec.operands().get(0), scope.enter(spec), context);
         }
     }

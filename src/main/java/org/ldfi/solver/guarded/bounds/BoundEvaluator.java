@@ -1,5 +1,8 @@
 package org.ldfi.solver.guarded.bounds;
 
+import org.ldfi.model.SpanKind;
+import org.ldfi.lineage.graph.RaceTally;
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
@@ -134,7 +137,9 @@ public final class BoundEvaluator {
                 Bound[] prefix = pendingPrefixes.pop();
                 if (state.action instanceof Action.SelectByContext) {
                     enterState(Keys.getStateKey(state.key, context), state.getSuccessor(context), prefix);
-                } else if (state.isTimed()) {
+                } else if (state.action instanceof Action.Race race) {
+ visitRace(state, race.kind());
+ } else if (state.isTimed()) {
                     visitTimedStage(state, prefix);
                 } else {
                     visitStage(state, prefix);
@@ -160,7 +165,7 @@ public final class BoundEvaluator {
         }
 
         private void addHypothesis(long key, Bound[] prefix) {
-            boolean isGoal = rule == goalRule && isGoalHypothesis.test(key);
+            boolean isGoal = isGoal(key);
             for (Bound bound : prefix) {
                 Bound hypothesis = bound.copy(Bound.UNKNOWN, 0, bound.maxMs);
                 hypothesis.reachesGoal |= isGoal;
@@ -193,6 +198,36 @@ public final class BoundEvaluator {
                         state.getSuccessor(guard),
                         entry.getValue().toArray());
             }
+        }
+
+        private void visitRace(State race, SpanKind.Race kind) {
+            RaceBounds bounds = new RaceBounds(kind, scenario.getGraph().getResults(), scenario.getMeter(), budget);
+            for (SpanKind.Race.Branch branch : RaceTally.sortBranches(kind)) {
+                long guard = RaceTally.getGuard(branch.name());
+                long key = Keys.getStateKey(race.key, guard);
+                State state = race.getSuccessor(guard);
+                Bound[] starts = listener == null ? NONE : bounds.boundStart(branch.offsetMs());
+                if (listener != null && starts.length > 0) {
+                    if (state == null) {
+                        listener.onHypothesis(key, starts);
+                    } else {
+                        listener.onChild(state.children[0], state.extendContext(context), starts);
+                    }
+                }
+                Bound[] terms;
+                if (state == null) {
+                    terms = new Bound[] {Bound.create(Bound.UNKNOWN, 0, null)};
+                    terms[0].reachesGoal = isGoal(key);
+                } else {
+                    terms = boundChild(state.children[0], site, state.extendContext(context), budget);
+                }
+                bounds.addBranch(branch, Arrays.stream(terms).map(term -> term.pad(term.tag, branch.offsetMs(), 0)).toArray(Bound[]::new));
+            }
+            bounds.addOutcomes(outcomes);
+        }
+
+        private boolean isGoal(long hypothesisKey) {
+            return rule == goalRule && isGoalHypothesis.test(hypothesisKey);
         }
 
         private Bound[] joinTerms(Bound[] stage, Bound[] terms) {
