@@ -26,6 +26,12 @@ public sealed interface Action {
     /** Ends the span, {@code tailMs} after its last stage, or after its start if it is opaque. */
     record End(String result, long tailMs) implements Action {}
 
+    /**
+     * What a tombstone shows of the state {@code stateKey}: up to {@code horizonMs} after the state begins, it starts
+     * exactly the children of {@code stage}, which may be none, and the span does not end.
+     */
+    record Prefix(long ruleKey, long stateKey, long horizonMs, Stage stage) implements Action {}
+
     /** The first action of a race. Each branch that was seen to start is a successor, a stage with that one child. */
     record Race(SpanKind.Race kind) implements Action {}
 

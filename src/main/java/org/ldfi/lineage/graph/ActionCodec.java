@@ -17,10 +17,9 @@ public final class ActionCodec {
     static ActionMessage encodeAction(Action action) {
         ActionMessage.Builder message = ActionMessage.newBuilder();
         if (action instanceof Action.Stage stage) {
-            ActionMessage.Stage.Builder builder = message.getStageBuilder().setNumber(stage.number());
-            Optional.ofNullable(stage.timing())
-                    .ifPresent(timing -> builder.setPastKey(timing.pastKey()).setPreviousEndMs(timing.previousEndMs()));
-            stage.children().forEach(child -> builder.addChildren(encodeChild(child)));
+            message.setStage(encodeStage(stage));
+        } else if (action instanceof Action.Prefix prefix) {
+            message.getPrefixBuilder().setRuleKey(prefix.ruleKey()).setStateKey(prefix.stateKey()).setHorizonMs(prefix.horizonMs()).setStage(encodeStage(prefix.stage()));
         } else if (action instanceof Action.End end) {
             message.getEndBuilder().setResult(end.result()).setTailMs(end.tailMs());
         } else if (action instanceof Action.Race race) {
@@ -34,15 +33,8 @@ public final class ActionCodec {
 
     static Action decodeAction(ActionMessage message) {
         return switch (message.getKindCase()) {
-            case STAGE ->
-                new Action.Stage(
-                        message.getStage().getNumber(),
-                        decodeChildren(message.getStage().getChildrenList()),
-                        message.getStage().hasPastKey()
-                                ? new Action.Timing(
-                                        message.getStage().getPastKey(),
-                                        message.getStage().getPreviousEndMs())
-                                : null);
+            case STAGE -> decodeStage(message.getStage());
+            case PREFIX -> new Action.Prefix(message.getPrefix().getRuleKey(), message.getPrefix().getStateKey(), message.getPrefix().getHorizonMs(), decodeStage(message.getPrefix().getStage()));
             case END ->
                 new Action.End(message.getEnd().getResult(), message.getEnd().getTailMs());
             case RACE -> new Action.Race(decodeRace(message.getRace()));
@@ -60,6 +52,18 @@ public final class ActionCodec {
 
     public static SpanKind.AttributeTest decodeTest(AttributeTestMessage message) {
         return new SpanKind.AttributeTest(message.getKey(), List.copyOf(message.getValuesList()));
+    }
+
+    private static ActionMessage.Stage encodeStage(Action.Stage stage) {
+        ActionMessage.Stage.Builder builder = ActionMessage.Stage.newBuilder().setNumber(stage.number());
+        Optional.ofNullable(stage.timing()).ifPresent(timing -> builder.setPastKey(timing.pastKey()).setPreviousEndMs(timing.previousEndMs()));
+        stage.children().forEach(child -> builder.addChildren(encodeChild(child)));
+        return builder.build();
+    }
+
+    private static Action.Stage decodeStage(ActionMessage.Stage message) {
+        return new Action.Stage(message.getNumber(), decodeChildren(message.getChildrenList()),
+                message.hasPastKey() ? new Action.Timing(message.getPastKey(), message.getPreviousEndMs()) : null);
     }
 
     private static RaceMessage encodeRace(SpanKind.Race race) {

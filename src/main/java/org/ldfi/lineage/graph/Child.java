@@ -18,8 +18,12 @@ public abstract sealed class Child {
     public static final class Internal extends Child {
         public final Rule rule;
 
-        Internal(ChildSpec spec, Rule rule) {
-            super(spec);
+        /** For a handler's step, if {@code crash-before} is in scope, the name of its {@link Site}; otherwise -1. */
+ public final int stepNameId;
+
+ Internal(ChildSpec spec, Rule rule, int stepNameId) {
+ super(spec);
+ this.stepNameId = stepNameId;
             this.rule = rule;
         }
     }
@@ -34,11 +38,15 @@ public abstract sealed class Child {
         /** The variables of the faults that lose the request. */
         public final int[] blockingFaults;
 
-        Rpc(ChildSpec spec, int nameId, Rule handler, int[] refusingFaults, int[] blockingFaults) {
-            super(spec);
+        /** The variable of the instance, if instances can die in mid-run; otherwise -1. */
+ final int instanceVariable;
+
+ Rpc(ChildSpec spec, int nameId, Rule handler, int[] refusingFaults, int[] blockingFaults, int instanceVariable) {
+ super(spec);
+ this.instanceVariable = instanceVariable;
             this.kind = (SpanKind.Rpc) spec.kind();
             this.nameId = nameId;
-            this.handler = new Internal(ChildSpec.HANDLER, handler);
+            this.handler = new Internal(ChildSpec.HANDLER, handler, -1);
             this.refusingFaults = refusingFaults;
             this.blockingFaults = blockingFaults;
         }

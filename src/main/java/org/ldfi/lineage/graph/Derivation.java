@@ -82,6 +82,11 @@ public final class Derivation {
         return new Derivation(result, durationMs, NO_STEPS, null, null);
     }
 
+    /** Returns whether the span ends, so that it is neither a tombstone nor waiting for a hypothesis. */
+    public boolean isEnded() {
+        return result != UNKNOWN && result != ResultTable.CRASHED;
+    }
+
     /** Returns whether this root derives success from observed alternatives alone. */
     public boolean isPass() {
         return !undetermined && result == ResultTable.PASS;

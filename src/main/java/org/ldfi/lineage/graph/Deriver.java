@@ -27,10 +27,13 @@ public final class Deriver {
     private static final Derivation TRUE = Derivation.createLeaf(ResultTable.TRUE, 0);
     private static final Derivation FALSE = Derivation.createLeaf(ResultTable.FALSE, 0);
 
-    private final Scenario scenario;
+    
+
+ private final Scenario scenario;
     private final LineageGraph graph;
     private final AtHypothesis atHypothesis;
     private final CounterHistory history;
+ private final DeathHistory deaths;
     private final RuleCache<Derivation> cache;
     private final List<Derivation.Step> stepStack = new ArrayList<>();
 
@@ -39,6 +42,7 @@ public final class Deriver {
         this.graph = scenario.getGraph();
         this.atHypothesis = atHypothesis;
         history = new CounterHistory(graph.getCounters());
+ deaths = new DeathHistory(scenario);
         cache = new RuleCache<>(20_000 + 2 * graph.getRules().size());
     }
 
@@ -48,10 +52,11 @@ public final class Deriver {
             // A hypothesis in an opaque span can add fixed points, so the result depends on the first history.
             history.loadAdditions(ADDED);
         }
-        for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
+        deaths.clear();
+ for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
             Derivation root = deriveRule(graph.getRoot(), scenario.getSites().getRoot(), 0, 0);
             history.loadAdditions(root);
-            if (history.agreesWith(root, 0)) {
+            if (!deaths.updateFrom(root) && history.agreesWith(root, 0)) {
                 return root;
             }
         }
@@ -59,15 +64,18 @@ public final class Deriver {
     }
 
     private Derivation deriveRule(Rule rule, Site site, long context, long startMs) {
-        long inputHash = scenario.hashInjections(rule, site, context);
-        Derivation run = cache.get(rule, inputHash);
+        boolean isCacheable = !deaths.touches(rule);
+ long inputHash = isCacheable ? scenario.hashInjections(rule, site, context) : 0;
+ Derivation run = isCacheable ? cache.get(rule, inputHash) : null;
         if (run == null || !history.agreesWith(run, startMs)) {
             scenario.getMeter().addWork(WORK_PER_RULE);
             State first = rule.initialState;
             run = first != null && first.action instanceof Action.Race race
                     ? deriveRace(first, race.kind(), site, context, startMs)
                     : followAlternatives(rule, site, context, startMs);
-            cache.put(rule, inputHash, run);
+            if (isCacheable) {
+ cache.put(rule, inputHash, run);
+ }
         }
         return run;
     }
@@ -76,6 +84,9 @@ public final class Deriver {
         int firstStep = stepStack.size();
         State state = rule.initialState;
         Derivation.Hypothesis hypothesis = state == null ? new Derivation.Hypothesis(rule.key, rule, 0) : null;
+        if (state == null && graph.findPrefix(rule.key) != null) {
+            return followPrefixes(firstStep, new Derivation.Hypothesis(rule.key, rule, 0), site, context, startMs);
+        }
         long stageStartMs = 0;
         long knownUntilMs = Long.MAX_VALUE;
         while (state != null && !(state.action instanceof Action.End)) {
@@ -95,6 +106,9 @@ public final class Deriver {
             State successor = ended ? state.getSuccessor(guard) : null;
             if (successor == null && ended && hypothesis == null) {
                 hypothesis = new Derivation.Hypothesis(Keys.getStateKey(state.key, guard), rule, stageEndMs);
+                if (graph.findPrefix(hypothesis.key()) != null) {
+                    return followPrefixes(firstStep, hypothesis, site, context, startMs);
+                }
             }
             if (successor == null && ended && atHypothesis == AtHypothesis.GUESS) {
                 successor = state.getFirstSuccessor();
@@ -115,6 +129,32 @@ public final class Deriver {
         return state != null && state.action instanceof Action.End end
                 ? new Derivation(state.result, stageStartMs + end.tailMs(), steps, hypothesis, state)
                 : createUnknown(steps, hypothesis);
+    }
+
+    /** Ends a run that has reached {@code reached}, and delays that hypothesis by as much as tombstones have shown. */
+    private Derivation followPrefixes(int firstStep, Derivation.Hypothesis reached, Site site, long context, long startMs) {
+        long key = reached.key();
+        long stageStartMs = reached.timeMs();
+        long unknownFromMs = Derivation.NEVER_MS;
+        for (LineageGraph.KnownPrefix prefix = graph.findPrefix(key); prefix != null; prefix = graph.findPrefix(key)) {
+            unknownFromMs = Math.min(unknownFromMs, stageStartMs + prefix.horizonMs() + 1);
+            State state = prefix.state();
+            long guard = 0;
+            long stageEndMs = state.children.length == 0 ? Derivation.NEVER_MS : stageStartMs;
+            for (Child child : state.children) {
+                long offsetMs = stageStartMs + child.spec.offsetMs();
+                Derivation run = deriveChild(child, site, State.extendContext(context, key, state.action), startMs + offsetMs);
+                stepStack.add(new Derivation.Step(child, state, offsetMs, run));
+                stageEndMs = Math.max(stageEndMs, offsetMs + run.durationMs);
+                guard += run.result == Derivation.UNKNOWN ? 0 : graph.getResults().getGuardTerm(child, run.result);
+            }
+            key = Keys.getStateKey(key, guard);
+            stageStartMs = stageEndMs;
+            if (stageStartMs >= unknownFromMs) {
+                break;
+            }
+        }
+        return createUnknown(popSteps(firstStep), new Derivation.Hypothesis(reached.key(), reached.rule(), Math.min(unknownFromMs, stageStartMs)));
     }
 
     /** A branch that nobody has seen to start is a hypothesis. It never ends, and the others may still decide. */
@@ -148,7 +188,7 @@ public final class Deriver {
 
     private Derivation deriveChild(Child child, Site site, long context, long startMs) {
         if (child instanceof Child.Internal internal) {
-            return deriveRule(internal.rule, site, context, startMs);
+            return scenario.isCrashPoint(internal, site) ? DeathHistory.CRASHED_STEP : deriveRule(internal.rule, site, context, startMs);
         } else if (child instanceof Child.Rpc rpc) {
             return deriveRpc(rpc, scenario.getSites().getChild(site, rpc.nameId), context, startMs);
         } else if (child instanceof Child.Deadline deadline) {
@@ -166,14 +206,19 @@ public final class Deriver {
         long latencyMs = rpc.kind.latencyMs();
         long timeoutMs = rpc.kind.timeoutMs();
         boolean responseLost = site.isInjected(Site.RESPONSE);
+ long deathTimeMs = deaths.getDeathTimeMs(rpc);
         if (site.isInjected(Site.REQUEST) || scenario.isAnyOn(rpc.blockingFaults)) {
             return Derivation.createLeaf(ResultTable.TIMEOUT, timeoutMs);
-        } else if (scenario.isAnyOn(rpc.refusingFaults)) {
+        } else if (scenario.isAnyOn(rpc.refusingFaults) || deathTimeMs < startMs + latencyMs) {
             return responseLost || 2 * latencyMs > timeoutMs
                     ? Derivation.createLeaf(ResultTable.TIMEOUT, timeoutMs)
                     : Derivation.createLeaf(ResultTable.UNAVAILABLE, 2 * latencyMs);
         }
         Derivation run = deriveRule(rpc.handler.rule, site, rpc.getHandlerContext(context), startMs + latencyMs);
+        if (deathTimeMs < Derivation.NEVER_MS) {
+            run = DeathHistory.truncateRun(rpc.handler, run, deathTimeMs - startMs - latencyMs);
+        }
+        responseLost |= run.result == ResultTable.CRASHED || site.isInjected(Site.CRASH_AT_END);
         return wrapRun(
                 rpc.handler, run, latencyMs, timeoutMs, responseLost || run.durationMs + 2 * latencyMs > timeoutMs);
     }

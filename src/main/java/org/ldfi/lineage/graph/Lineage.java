@@ -91,8 +91,8 @@ public final class Lineage {
         } else if (evidence.structured()) {
             long key = partition.getGraphKey(experiment.seed(), experiment.request(), evidence.attributesTraced());
             try {
-                SemanticsCheck.checkTrace(experiment, root);
-                observation.setFragment(TraceReducer.reduceTrace(graphs.getOrDefault(key, emptyGraph), root)
+                Set<TraceNode> crashedSteps = SemanticsCheck.checkTrace(experiment, root);
+                observation.setFragment(TraceReducer.reduceTrace(graphs.getOrDefault(key, emptyGraph), root, crashedSteps)
                         .setGraphKey(key));
             } catch (BrokenPromiseException exception) {
                 observation.setBrokenPromise(String.valueOf(exception.getMessage()));

@@ -26,7 +26,8 @@ public final class LineageGraph {
     private final Long2ObjectMap<State> states = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Action> actions = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Rule> rulesByKey = new Long2ObjectOpenHashMap<>();
-    private final List<Rule> rules = new ArrayList<>();
+    private final Long2ObjectMap<KnownPrefix> prefixesByStateKey = new Long2ObjectOpenHashMap<>();
+ private final List<Rule> rules = new ArrayList<>();
     private final Dictionary<Object> variables = new Dictionary<>();
     private final Dictionary<String> rpcNames = new Dictionary<>();
     private final Map<String, Counter> countersByKey = new HashMap<>();
@@ -35,6 +36,12 @@ public final class LineageGraph {
     private final List<FaultKind> faultKinds;
     private final Rule root;
     private boolean opaqueRuleSeen;
+
+    /** An {@link Action.Prefix}, whose stage is the action of {@code state}. */
+    record KnownPrefix(State state, long horizonMs) {}
+
+    /** The variable of an instance that can die in mid-run. */
+    private record Instance(String name) {}
 
     LineageGraph(List<FaultKind> faultKinds) {
         this.faultKinds = faultKinds;
@@ -57,7 +64,7 @@ public final class LineageGraph {
         return results;
     }
 
-    /** Returns each variable's {@link Fault}, counter key or {@link SpanKind.AttributeTest}, by id. */
+    /** Returns each variable's {@link Fault}, counter key, instance or {@link SpanKind.AttributeTest}, by id. */
     public List<Object> getVariables() {
         return variables.getValues();
     }
@@ -73,6 +80,12 @@ public final class LineageGraph {
 
     public @Nullable State findState(long key) {
         return states.get(key);
+    }
+
+    /** Returns the longest prefix that tombstones have shown of the state {@code stateKey}, or null. */
+    @Nullable
+    KnownPrefix findPrefix(long stateKey) {
+        return prefixesByStateKey.get(stateKey);
     }
 
     boolean hasAction(long key) {
@@ -100,7 +113,10 @@ public final class LineageGraph {
                 continue;
             }
             Action action = actions.get(fragment.getAlternatives(index + 2));
-            if (sourceKey == 0) {
+            if (action instanceof Action.Prefix prefix) {
+                State state = createState(key, rulesByKey.get(prefix.ruleKey()), prefix.stage());
+                prefixesByStateKey.merge(prefix.stateKey(), new KnownPrefix(state, prefix.horizonMs()), (known, added) -> added.horizonMs() > known.horizonMs() ? added : known);
+            } else if (sourceKey == 0) {
                 Rule rule = rulesByKey.get(key);
                 rule.initialState = createState(key, rule, action);
             } else {
@@ -141,7 +157,8 @@ public final class LineageGraph {
     private Child linkChild(Rule owner, RuleScope scope, ChildSpec spec) {
         SpanKind kind = spec.kind();
         if (kind instanceof SpanKind.Internal || kind instanceof SpanKind.Race) {
-            return new Child.Internal(spec, linkRule(owner, scope.enter(spec)));
+            int stepNameId = scope.isStep(spec) && faultKinds.contains(FaultKind.CRASH_BEFORE) ? rpcNames.intern(FaultKind.STEP_SEPARATOR + spec.name()) : -1;
+ return new Child.Internal(spec, linkRule(owner, scope.enter(spec)), stepNameId);
         } else if (kind instanceof SpanKind.Rpc rpc) {
             Rule handler = linkRule(owner, scope.enter(spec));
             String callee = handler.scope.service();
@@ -150,7 +167,8 @@ public final class LineageGraph {
             int[] blocking = scope.depth() == 0
                     ? internFaults()
                     : internFaults(new Fault(FaultKind.PARTITION, scope.service() + FaultKind.LINK_SEPARATOR + callee));
-            return new Child.Rpc(spec, rpcNames.intern(spec.name()), handler, refusing, blocking);
+            int instance = faultKinds.stream().anyMatch(FaultKind::isMidRunCrash) ? variables.intern(new Instance(rpc.instance())) : -1;
+ return new Child.Rpc(spec, rpcNames.intern(spec.name()), handler, refusing, blocking, instance);
         } else if (kind instanceof SpanKind.Deadline deadline) {
             Child operand = linkChild(owner, scope.enter(spec), spec.operands().get(0));
             return new Child.Deadline(spec, deadline.timeoutMs(), operand);
@@ -207,14 +225,17 @@ public final class LineageGraph {
         if (child instanceof Child.Internal internal) {
             summarizeRule(internal.rule, summarized);
             rule.variables = Bits.union(rule.variables, internal.rule.variables);
-            rule.rpcNameMask |= internal.rule.rpcNameMask;
+            rule.rpcNameMask |= internal.rule.rpcNameMask | (internal.stepNameId < 0 ? 0 : 1L << internal.stepNameId);
             rule.contextual |= internal.rule.contextual;
         } else if (child instanceof Child.Rpc rpc) {
             summarizeRule(rpc.handler.rule, summarized);
             rule.variables = Bits.union(rule.variables, rpc.handler.rule.variables);
             Arrays.stream(rpc.refusingFaults).forEach(variable -> Bits.set(rule.variables, variable, true));
             Arrays.stream(rpc.blockingFaults).forEach(variable -> Bits.set(rule.variables, variable, true));
-            rule.rpcNameMask |= 1L << rpc.nameId;
+            if (rpc.instanceVariable >= 0) {
+ Bits.set(rule.variables, rpc.instanceVariable, true);
+ }
+ rule.rpcNameMask |= 1L << rpc.nameId;
             rule.contextual |= rpc.kind.input() == null && rpc.handler.rule.contextual;
         } else if (child instanceof Child.Deadline deadline) {
             summarizeChild(rule, deadline.operand, summarized);

@@ -12,12 +12,13 @@ public final class ResultTable {
     public static final int UNAVAILABLE = 3;
     public static final int TRUE = 4;
     public static final int FALSE = 5;
+ public static final int CRASHED = 6;
 
     private final Dictionary<String> names = new Dictionary<>();
     private final LongArrayList keys = new LongArrayList();
 
     ResultTable() {
-        List.of(Results.PASS, Results.OK, Results.TIMEOUT, Results.UNAVAILABLE, Results.TRUE, Results.FALSE)
+        List.of(Results.PASS, Results.OK, Results.TIMEOUT, Results.UNAVAILABLE, Results.TRUE, Results.FALSE, Results.CRASHED)
                 .forEach(this::intern);
     }
 

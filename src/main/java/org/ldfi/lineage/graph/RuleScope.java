@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.SpanKind;
 
@@ -9,18 +10,23 @@ import org.ldfi.model.SpanKind;
  * @param key the key of the enclosing rule
  * @param depth the number of enclosing rpcs. It is part of a handler's key, so that the graph has no cycle.
  * @param service the service that runs the rule, or empty for the client
+ * @param holdsSteps whether the rule is a handler, or a range of a handler's steps
  */
-record RuleScope(long key, int depth, String service) {
-    static final RuleScope ROOT = new RuleScope(1, 0, "");
+record RuleScope(long key, int depth, String service, boolean holdsSteps) {
+    static final RuleScope ROOT = new RuleScope(1, 0, "", false);
 
     RuleScope enter(ChildSpec child) {
         if (child.kind() instanceof SpanKind.Rpc rpc) {
             String callee = SpanNames.getServiceName(rpc.instance());
             long message = rpc.input() == null ? getNestedKey(child) : Keys.hashText(rpc.input());
-            return new RuleScope(Keys.combine(message, Keys.hashText(callee) + depth), depth + 1, callee);
+            return new RuleScope(Keys.combine(message, Keys.hashText(callee) + depth), depth + 1, callee, true);
         }
         String input = child.kind() instanceof SpanKind.Internal internal ? internal.input() : null;
-        return new RuleScope(Keys.combine(getNestedKey(child), Keys.hashText(input)), depth, service);
+        return new RuleScope(Keys.combine(getNestedKey(child), Keys.hashText(input)), depth, service, holdsSteps && child.kind() instanceof SpanKind.Internal && !isStep(child));
+    }
+
+    boolean isStep(ChildSpec child) {
+        return holdsSteps && child.kind() instanceof SpanKind.Internal && !InjectionPoints.isStepRange(child.name());
     }
 
     private long getNestedKey(ChildSpec child) {

@@ -25,6 +25,7 @@ public final class Scenario {
     private final long[] onWithoutCounters;
 
     private int trackedCount;
+ private int midRunCrashCount;
 
     public Scenario(LineageGraph graph, FaultFilter filter) {
         this.graph = graph;
@@ -60,6 +61,15 @@ public final class Scenario {
         return injectedFaults;
     }
 
+    boolean hasMidRunCrash() {
+        return midRunCrashCount > 0;
+    }
+
+    /** Returns whether the instance dies when the handler at {@code site} starts {@code child}. */
+    boolean isCrashPoint(Child.Internal child, Site site) {
+        return midRunCrashCount > 0 && child.stepNameId >= 0 && sites.getChild(site, child.stepNameId).isInjected(Site.CRASH_AT_START);
+    }
+
     public boolean isOn(int variable) {
         return Bits.get(on, variable);
     }
@@ -92,6 +102,9 @@ public final class Scenario {
         } else {
             sites.getSite(fault).injectedDrops ^= 1 << SiteTree.getDrop(fault);
             recordDropDecision(fault, injected ? 1 : -1, true);
+ if (SiteTree.isMidRunCrash(fault)) {
+ midRunCrashCount += injected ? 1 : -1;
+ }
         }
     }
 

@@ -1,5 +1,7 @@
 package org.ldfi.lineage.graph;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -26,19 +28,27 @@ final class SemanticsCheck {
     private final Request request;
     private final Map<String, LongList> additionTimes = new HashMap<>();
     private final List<TraceNode> counterTests = new ArrayList<>();
-    private final Set<Fault> faults;
+    private final Set<TraceNode> crashedSteps = Collections.newSetFromMap(new IdentityHashMap<>());
+ private final Set<Fault> faults;
+ private final boolean hasMidRunCrash;
 
     private SemanticsCheck(Experiment experiment) {
         request = experiment.request();
+ hasMidRunCrash = experiment.faults().hasMidRunCrash();
         faults = new HashSet<>(experiment.faults().faults());
     }
 
-    /** @throws BrokenPromiseException if a span of {@code root} breaks the rule of its kind */
-    static void checkTrace(Experiment experiment, TraceNode root) {
+    /**
+ * Returns the steps at whose start an instance died, which show nothing of their rules.
+ *
+ * @throws BrokenPromiseException if a span of {@code root} breaks the rule of its kind
+ */
+    static Set<TraceNode> checkTrace(Experiment experiment, TraceNode root) {
         SemanticsCheck check = new SemanticsCheck(experiment);
         require(root, root.getKind() instanceof SpanKind.Internal);
         check.checkSpan(root, "", null);
         check.counterTests.forEach(check::checkCounterTest);
+ return check.crashedSteps;
     }
 
     private void checkSpan(TraceNode span, String pathPrefix, @Nullable String instance) {
@@ -53,6 +63,12 @@ final class SemanticsCheck {
                     || (instance != null
                             && faults.contains(
                                     new Fault(FaultKind.PARTITION, InjectionPoints.getLink(instance, rpc.instance()))));
+            if (hasMidRunCrash && !children.isEmpty()) {
+                dropped |= faults.contains(new Fault(FaultKind.CRASH_DURING, path));
+                InjectionPoints.listSteps(children.get(0)).stream()
+                        .filter(step -> faults.contains(new Fault(FaultKind.CRASH_BEFORE, path + FaultKind.STEP_SEPARATOR + step.getName())))
+                        .forEach(crashedSteps::add);
+            }
             checkRpc(span, rpc, dropped);
             childInstance = rpc.instance();
             childPrefix = children.isEmpty() ? path : path + "/";
@@ -62,7 +78,7 @@ final class SemanticsCheck {
                     span,
                     deadline.timeoutMs(),
                     children.get(0).getResult(),
-                    children.get(0).getEndMs());
+                    getEndMs(children.get(0)));
         } else if (kind instanceof SpanKind.Race race) {
  checkRace(span, race);
         } else if (kind instanceof SpanKind.CounterAdd add) {
@@ -87,7 +103,7 @@ final class SemanticsCheck {
             require(span, children.size() == 1 && handler.getKind() instanceof SpanKind.Internal);
             require(span, handler.getStartMs() == answeredMs);
             result = handler.getResult();
-            answeredMs = handler.getEndMs();
+            answeredMs = getEndMs(handler);
         }
         checkLimit(span, rpc.timeoutMs(), result, dropped ? Derivation.NEVER_MS : answeredMs + rpc.latencyMs());
     }
@@ -98,20 +114,34 @@ final class SemanticsCheck {
         RaceTally tally = new RaceTally(race);
         for (SpanKind.Race.Branch branch : RaceTally.sortBranches(race)) {
             TraceNode child = childrenByName.get(branch.name());
-            require(span, tally.isStarted(branch) == (child != null));
+            require(span, (tally.isStarted(branch) && span.getStartMs() + branch.offsetMs() <= getDeathTimeMs(span)) == (child != null));
             if (child != null) {
                 require(span, child.getStartMs() == span.getStartMs() + branch.offsetMs());
-                tally.addBranch(branch, child.getResult(), child.getEndMs() - span.getStartMs());
-            }
+                tally.addBranch(branch, InjectionPoints.isTombstone(child) ? null : child.getResult(), child.getEndMs() - span.getStartMs());
+ } else if (tally.isStarted(branch)) {
+ tally.addBranch(branch, null, 0);
+ }
         }
-        require(span, span.getEndMs() == span.getStartMs() + tally.computeEndMs());
-        require(span, span.getResult().equals(tally.computeResult()));
+        checkEnd(span, tally.computeResult(), span.getStartMs() + tally.computeEndMs());
     }
 
     private static void checkLimit(TraceNode span, long timeoutMs, String innerResult, long innerEndMs) {
         long limitMs = span.getStartMs() + timeoutMs;
-        require(span, span.getEndMs() == Math.min(limitMs, innerEndMs));
-        require(span, span.getResult().equals(innerEndMs > limitMs ? Results.TIMEOUT : innerResult));
+        checkEnd(span, innerEndMs > limitMs ? Results.TIMEOUT : innerResult, Math.min(limitMs, innerEndMs));
+    }
+
+    private static void checkEnd(TraceNode span, @Nullable String result, long endMs) {
+        require(span, endMs > getDeathTimeMs(span) || (span.getEndMs() == endMs && span.getResult().equals(result) && !InjectionPoints.isTombstone(span)));
+    }
+
+    /** The evidence checks have shown that a tombstone's end is its instance's death time. */
+    private static long getDeathTimeMs(TraceNode span) {
+        return InjectionPoints.isTombstone(span) ? span.getEndMs() : Long.MAX_VALUE;
+    }
+
+    /** Returns when the parent of {@code span} gets its result. */
+    static long getEndMs(TraceNode span) {
+        return InjectionPoints.isTombstone(span) ? Derivation.NEVER_MS : span.getEndMs();
     }
 
     private void checkCounterTest(TraceNode span) {

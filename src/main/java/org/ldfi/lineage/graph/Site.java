@@ -6,12 +6,19 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt path, with what a {@link Scenario} has decided about its two drops. */
+/** An attempt path, with what a {@link Scenario} has decided about the faults on that path, which are called its drops. */
 public final class Site {
     /** The index of {@code drop-request} in a site's drops. */
     public static final int REQUEST = 0;
     /** The index of {@code drop-response} in a site's drops. */
     public static final int RESPONSE = 1;
+
+    /** The index of {@code crash-during}. */
+    public static final int CRASH_AT_END = 2;
+    /** The index of {@code crash-before}, in the site of a step, which is a child of its attempt's site. */
+    public static final int CRASH_AT_START = 3;
+
+    static final int FAULT_COUNT = 4;
 
     final int id;
     final @Nullable Site parent;
@@ -24,7 +31,7 @@ public final class Site {
     /** The children with a decision at or below them. */
     final List<Site> decidedChildren = new ArrayList<>(0);
 
-    /** Bit masks over the two drops. */
+    /** Bit masks over the drops. */
     int injectedDrops;
 
     int excludedDrops;
@@ -62,6 +69,6 @@ public final class Site {
 
     /** Returns the fault number of one drop. Drops are negative, and other faults are variable ids. */
     public int getFault(int drop) {
-        return ~(id * 2 + drop);
+        return ~(id * FAULT_COUNT + drop);
     }
 }

@@ -15,9 +15,11 @@ import org.ldfi.model.FaultSet;
 
 /** The attempt paths that one thread has visited, and the conversion between fault numbers and faults. */
 public final class SiteTree {
-    private static final List<FaultKind> DROP_KINDS = List.of(FaultKind.DROP_REQUEST, FaultKind.DROP_RESPONSE);
+    private static final List<FaultKind> DROP_KINDS = List.of(FaultKind.DROP_REQUEST, FaultKind.DROP_RESPONSE, FaultKind.CRASH_DURING, FaultKind.CRASH_BEFORE);
 
-    private final LineageGraph graph;
+    private static final String STEP_PREFIX = String.valueOf(FaultKind.STEP_SEPARATOR);
+
+ private final LineageGraph graph;
     private final FaultFilter filter;
     private final List<Site> sites = new ArrayList<>();
     private final Dictionary<List<FaultFilter.Cursor>> filterStates = new Dictionary<>();
@@ -67,11 +69,15 @@ public final class SiteTree {
     }
 
     public Site getSite(int dropFault) {
-        return sites.get(~dropFault / 2);
+        return sites.get(~dropFault / Site.FAULT_COUNT);
     }
 
     static int getDrop(int dropFault) {
-        return ~dropFault % 2;
+        return ~dropFault % Site.FAULT_COUNT;
+    }
+
+    public static boolean isMidRunCrash(int fault) {
+        return fault < 0 && getDrop(fault) >= Site.CRASH_AT_END;
     }
 
     public Fault toFault(int fault) {
@@ -82,7 +88,8 @@ public final class SiteTree {
         for (Site site = getSite(fault); site.parent != null; site = site.parent) {
             names.push(graph.getRpcNames().getValues().get(site.nameId));
         }
-        return new Fault(DROP_KINDS.get(getDrop(fault)), String.join("/", names));
+        String stepName = getDrop(fault) == Site.CRASH_AT_START ? names.removeLast() : "";
+ return new Fault(DROP_KINDS.get(getDrop(fault)), String.join("/", names) + stepName);
     }
 
     public FaultSet toFaultSet(IntList faults) {
@@ -94,7 +101,9 @@ public final class SiteTree {
         IntList numbers = new IntArrayList();
         for (Fault fault : faults.faults()) {
             int drop = DROP_KINDS.indexOf(fault.kind());
-            if (drop >= 0) {
+            if (drop == Site.CRASH_AT_START) {
+ findStepSite(fault.subject()).ifPresent(site -> numbers.add(site.getFault(drop)));
+ } else if (drop >= 0) {
                 findSite(getRoot(), fault.subject()).ifPresent(site -> numbers.add(site.getFault(drop)));
             } else if (graph.findVariable(fault) >= 0) {
                 numbers.add(graph.findVariable(fault));
@@ -116,20 +125,34 @@ public final class SiteTree {
         return site;
     }
 
+    private Optional<Site> findStepSite(String subject) {
+        Optional<Site> site = Optional.empty();
+        for (int start = subject.indexOf(FaultKind.STEP_SEPARATOR); start >= 0 && site.isEmpty(); start = subject.indexOf(FaultKind.STEP_SEPARATOR, start + 1)) {
+            int nameId = graph.getRpcNames().findId(subject.substring(start));
+            if (nameId >= 0) {
+                site = findSite(getRoot(), subject.substring(0, start)).map(attempt -> getChild(attempt, nameId));
+            }
+        }
+        return site;
+    }
+
     private Site createChild(Site parent, int nameId) {
         String name = graph.getRpcNames().getValues().get(nameId);
         List<FaultFilter.Cursor> below = new ArrayList<>(2);
-        int excludedDrops = 0;
-        for (FaultFilter.Cursor cursor : filterStates.getValues().get(parent.filterState)) {
-            FaultFilter.Cursor atEnd = cursor.advance(name);
-            excludedDrops |= atEnd.isAccepted() ? 0 : 1 << below.size();
-            below.add(atEnd.advance("/"));
+        int excludedDrops = 1 << Site.CRASH_AT_END | 1 << Site.CRASH_AT_START;
+ for (FaultFilter.Cursor cursor : filterStates.getValues().get(parent.filterState)) {
+            int drop = below.size();
+            // A step's name follows its path with no slash, so the last cursor adds the slash before each attempt.
+            boolean needsSlash = drop == Site.CRASH_AT_START && parent.parent != null && !name.startsWith(STEP_PREFIX);
+            FaultFilter.Cursor atEnd = cursor.advance(needsSlash ? "/" + name : name);
+            excludedDrops = atEnd.isAccepted() ? excludedDrops & ~(1 << drop) : excludedDrops | 1 << drop;
+            below.add(drop == Site.CRASH_AT_START ? atEnd : atEnd.advance("/"));
         }
         sites.add(new Site(sites.size(), parent, nameId, filterStates.intern(below), excludedDrops));
         return sites.get(sites.size() - 1);
     }
 
     private static List<FaultFilter.Cursor> createCursors(FaultFilter filter) {
-        return DROP_KINDS.stream().map(filter::createCursor).toList();
+        return DROP_KINDS.stream().limit(filter.hasMidRunCrash() ? Site.FAULT_COUNT : Site.CRASH_AT_END).map(filter::createCursor).toList();
     }
 }

@@ -1,5 +1,7 @@
 package org.ldfi.lineage.graph;
 
+import org.ldfi.lineage.InjectionPoints;
+import java.util.Set;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -20,24 +22,36 @@ final class TraceReducer {
             .thenComparing(span -> !(span.getKind() instanceof SpanKind.CounterTest
                     || span.getKind() instanceof SpanKind.AttributeTest));
 
-    private final LineageGraph graph;
+    private static final Action.Stage NO_CHILDREN = new Action.Stage(0, List.of(), null);
+
+ private final LineageGraph graph;
     private final Fragment.Builder fragment = Fragment.newBuilder();
     private final Long2ObjectMap<Action> newStates = new Long2ObjectOpenHashMap<>();
     private final LongSet newActions = new LongOpenHashSet();
 
-    private TraceReducer(LineageGraph graph) {
+    private final Set<TraceNode> crashedSteps;
+
+ private TraceReducer(LineageGraph graph, Set<TraceNode> crashedSteps) {
+ this.crashedSteps = crashedSteps;
         this.graph = graph;
     }
 
     /** @throws BrokenPromiseException if the trace contradicts itself or {@code graph} */
-    static Fragment.Builder reduceTrace(LineageGraph graph, TraceNode root) {
-        TraceReducer reducer = new TraceReducer(graph);
+    static Fragment.Builder reduceTrace(LineageGraph graph, TraceNode root, Set<TraceNode> crashedSteps) {
+ TraceReducer reducer = new TraceReducer(graph, crashedSteps);
         reducer.reduceRule(root, RuleScope.ROOT, 0, false);
         return reducer.fragment;
     }
 
     private void reduceRule(TraceNode span, RuleScope scope, long context, boolean lacksInput) {
+        boolean isTombstone = InjectionPoints.isTombstone(span);
+        if (isTombstone && crashedSteps.contains(span)) {
+            return;
+        }
         if (lacksInput || ((SpanKind.Internal) span.getKind()).opaque()) {
+            if (isTombstone) {
+                throw new BrokenPromiseException("the guarded search does not derive a crash inside an opaque span");
+            }
             reduceOpaqueRule(span, scope, context);
             return;
         }
@@ -54,15 +68,24 @@ final class TraceReducer {
                     index++) {
                 specs.add(describeChild(children.get(index), stageStartMs));
             }
-            Action stage = new Action.Stage(number, specs, null);
-            sourceKey = addAlternative(span, sourceKey, guard, stage);
+            Action.Stage stage = new Action.Stage(number, specs, null);
+            // The last stage of a tombstone may have further children, whose offsets lie past the death.
+            sourceKey = isTombstone && first + specs.size() == children.size()
+                    ? addPrefix(span, scope, Keys.getStateKey(sourceKey, guard), stageStartMs, stage)
+                    : addAlternative(span, sourceKey, guard, stage);
             guard = 0;
             for (ChildSpec spec : specs) {
                 TraceNode child = children.get(first++);
                 reduceChild(child, spec, scope, State.extendContext(context, sourceKey, stage));
                 guard += Keys.getGuardTerm(spec.getSlotKey(), Keys.hashText(child.getResult()));
-                stageStartMs = Math.max(stageStartMs, child.getEndMs());
+                stageStartMs = Math.max(stageStartMs, SemanticsCheck.getEndMs(child));
             }
+        }
+        if (isTombstone) {
+            if (stageStartMs <= span.getEndMs()) {
+                addPrefix(span, scope, Keys.getStateKey(sourceKey, guard), stageStartMs, NO_CHILDREN);
+            }
+            return;
         }
         if (span.getEndMs() < stageStartMs) {
             throw new BrokenPromiseException("span '" + span.getName() + "' ends before its last stage");
@@ -135,6 +158,29 @@ final class TraceReducer {
         return new ChildSpec(span.getName(), span.getStartMs() - originMs, span.getGroup(), span.getKind(), operands);
     }
 
+    /** Records what the state {@code stateKey} of a tombstone did from {@code beginMs} to the death, and returns that key. */
+    private long addPrefix(TraceNode span, RuleScope scope, long stateKey, long beginMs, Action.Stage stage) {
+        long horizonMs = span.getEndMs() - beginMs;
+        State known = graph.findState(stateKey);
+        if (known == null) {
+            addAlternative(span, 0, Keys.combine(~stateKey, horizonMs), new Action.Prefix(scope.key(), stateKey, horizonMs, stage));
+        } else if (!hasPrefix(known.action, stage, horizonMs)) {
+            throw createContradiction(span);
+        }
+        return stateKey;
+    }
+
+    private static boolean hasPrefix(Action action, Action.Stage prefix, long horizonMs) {
+        if (action instanceof Action.Stage stage) {
+            return stage.children().stream().filter(child -> child.offsetMs() <= horizonMs).toList().equals(prefix.children());
+        }
+        return action instanceof Action.End end && end.tailMs() > horizonMs && prefix.children().isEmpty();
+    }
+
+    private static BrokenPromiseException createContradiction(TraceNode span) {
+        return new BrokenPromiseException("span '" + span.getName() + "' behaved in two ways under the same input and child results");
+    }
+
     /** Returns the key of the state that the alternative leads to. */
     private long addAlternative(TraceNode span, long sourceKey, long guard, Action action) {
         long key = Keys.getStateKey(sourceKey, guard);
@@ -146,9 +192,8 @@ final class TraceReducer {
                 fragment.addActions(message);
             }
             fragment.addAlternatives(sourceKey).addAlternatives(guard).addAlternatives(message.getKey());
-        } else if (!expected.equals(action)) {
-            throw new BrokenPromiseException(
-                    "span '" + span.getName() + "' behaved in two ways under the same input and child results");
+        } else if (!expected.equals(action) && !(action instanceof Action.Prefix prefix && expected.equals(prefix.stage()))) {
+            throw createContradiction(span);
         }
         return key;
     }

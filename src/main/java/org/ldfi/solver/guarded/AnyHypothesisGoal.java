@@ -18,7 +18,7 @@ final class AnyHypothesisGoal implements Goal {
     AnyHypothesisGoal(Workspace workspace, Job job, CandidateSet candidates) {
         this.workspace = workspace;
         this.candidates = candidates;
-        isOwned = rule -> Parts.containsRule(job, rule);
+        isOwned = rule -> job.getDerivesAllSets() || Parts.containsRule(job, rule);
         stopsAtFirst = job.getKind() == JobKind.PROVE;
     }
 

@@ -52,7 +52,7 @@ final class BranchAndBound {
         parts = job.getBranchesList();
         ordinals = new int[job.getSize() + 1];
         claimedCounts = new int[job.getSize()];
-        workLimit = workspace.usesBounds ? workspace.getWorkCount() + job.getWorkLimit() : Long.MAX_VALUE;
+        workLimit = workspace.usesBounds || job.getDerivesAllSets() ? workspace.getWorkCount() + job.getWorkLimit() : Long.MAX_VALUE;
     }
 
     /** Searches the job's part of the tree, and returns false if it stopped at the job's work limit. */
@@ -202,7 +202,10 @@ final class BranchAndBound {
         classes.stream()
                 .forEach(classIndex -> reached.addAll(
                         workspace.listReachedFaults(workspace.deriveRun(classIndex), workspace.sites.getRoot())));
-        return visitBranches(new IntArrayList(reached), classes, budget);
+        if (workspace.countCrashes(scenario.getInjectedFaults()) >= workspace.options.maxCrashes()) {
+ reached.removeIf(workspace::isCrash);
+ }
+ return visitBranches(new IntArrayList(reached), classes, budget);
     }
 
     private boolean visitBranches(IntList faults, BitSet classes, int budget) {

@@ -71,10 +71,6 @@ public final class GuardedStrategy implements Strategy {
 
     @Override
     public void start() {
-        if (options.filter().kinds().stream().anyMatch(FaultKind::isMidRunCrash)) {
-            fallBack("the guarded search does not derive crashes in mid-run");
-            return;
-        }
         int requestCount = options.packing() == SearchOptions.Packing.OFF ? 1 : FIRST_ROUND_REQUESTS;
         for (long seed : options.seeds()) {
             getRequestClasses().stream()
@@ -181,7 +177,7 @@ public final class GuardedStrategy implements Strategy {
         publishedRound = lastRound;
         publishedClassCount = getRequestClasses().size();
         roundRunCount = 0;
-        gatheredSize = planner.shouldPack() ? options.maxFaults() : enumeratedSize + 1;
+        gatheredSize = planner.shouldPack() && !options.filter().hasMidRunCrash() ? options.maxFaults() : enumeratedSize + 1;
         if (determinedSize < gatheredSize) {
             openBatch(JobKind.GATHER, gatheredSize);
         }

@@ -18,6 +18,7 @@ final class JobSolver {
     /** Past this work, deriving every set is no alternative to the bounds. */
     private static final double MAX_EXHAUSTIVE_WORK = 1e8;
 
+    private static final double MIN_WORK_TO_PLAN = 1e6;
     private static final double WORK_PER_SET = 60;
     private static final long MIN_BOUNDS_WORK = 100_000;
 
@@ -58,10 +59,8 @@ final class JobSolver {
      * deriving all its sets, so they get as much work as that would take, and no more.
      */
     private boolean solveDomain(Workspace workspace) {
-        double exhaustiveWork = WORK_PER_SET
-                * workspace.domain.classes().size()
-                * workspace.estimateSupersetCount(workspace.deriveRun(0), job.getSize());
-        if (exhaustiveWork > MAX_EXHAUSTIVE_WORK || job.getBranchesCount() > 0) {
+        double exhaustiveWork = estimateExhaustiveWork(workspace);
+        if (!workspace.usesBounds || exhaustiveWork > MAX_EXHAUSTIVE_WORK || job.getBranchesCount() > 0) {
             return searchWorkspace(workspace);
         }
         try {
@@ -72,6 +71,10 @@ final class JobSolver {
         }
     }
 
+    private double estimateExhaustiveWork(Workspace workspace) {
+        return WORK_PER_SET * workspace.domain.classes().size() * workspace.estimateSupersetCount(workspace.deriveRun(0), job.getSize());
+    }
+
     private boolean searchWorkspace(Workspace workspace) {
         if (job.getKind() == JobKind.ENUMERATE) {
             return FailureGoal.enumerateSets(workspace, job, answer);
@@ -79,6 +82,10 @@ final class JobSolver {
         CandidateSet candidates = new CandidateSet(workspace, job.hasPacking());
         LongList unfinishedKeys = findWitnesses(workspace, candidates);
         workspace.scenario.getMeter().setLimit(Long.MAX_VALUE);
+        if (job.getDerivesAllSets() && !unfinishedKeys.isEmpty()) {
+            // The jobs that replace this one find these witnesses again.
+            candidates = new CandidateSet(workspace, job.hasPacking());
+        }
         answer.message
                 .addAllUnfinishedRuleKeys(unfinishedKeys)
                 .setUnfinished(answer.message.getUnfinishedRuleKeysCount() > 0)
@@ -94,8 +101,13 @@ final class JobSolver {
     /** Returns the keys of the rules whose searches are unfinished. */
     private LongList findWitnesses(Workspace workspace, CandidateSet candidates) {
         if (!workspace.usesBounds) {
-            BranchAndBound.search(workspace, new AnyHypothesisGoal(workspace, job, candidates), job);
-            return LongList.of();
+            if (job.getDerivesAllSets() && job.getRuleKeysCount() == 0 && estimateExhaustiveWork(workspace) > MIN_WORK_TO_PLAN) {
+                // The bounds still propose the witnesses that need no crash in mid-run, for far less than one pass.
+                WitnessPlanner.planWitnesses(workspace, job, candidates);
+            }
+            boolean isFinished = !candidates.getCandidates().isEmpty()
+                    || BranchAndBound.search(workspace, new AnyHypothesisGoal(workspace, job, candidates), job);
+            return isFinished ? LongList.of() : LongList.of(workspace.graph.getRoot().key);
         }
         if (job.getRuleKeysCount() == 0) {
             WitnessPlanner.planWitnesses(workspace, job, candidates);

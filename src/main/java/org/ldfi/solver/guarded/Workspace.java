@@ -40,7 +40,7 @@ final class Workspace {
     final SiteTree sites;
     final BoundEvaluator evaluator;
     final IncompleteRuns incompleteRuns;
-    /** If false, searches derive every set that the runs reach. */
+    /** If false, searches derive every set that the runs reach. The bounds do not cover crashes in mid-run. */
     final boolean usesBounds;
 
     final RequestGroups requestGroups;
@@ -52,7 +52,7 @@ final class Workspace {
     private final List<long[]> attributesByClass = new ArrayList<>();
 
     Workspace(SearchOptions options, RequestGroups requestGroups, Lineage.Domain domain, boolean usesBounds) {
-        this.usesBounds = usesBounds;
+        this.usesBounds = usesBounds && !options.filter().hasMidRunCrash();
         this.requestGroups = requestGroups;
         this.options = options;
         this.domain = domain;
@@ -156,9 +156,7 @@ final class Workspace {
     }
 
     boolean isCrash(int fault) {
-        return fault >= 0
-                && graph.getVariables().get(fault) instanceof Fault value
-                && value.kind().isCrash();
+        return fault < 0 ? SiteTree.isMidRunCrash(fault) : graph.getVariables().get(fault) instanceof Fault value && value.kind().isCrash();
     }
 
     int countCrashes(IntList faults) {
@@ -206,6 +204,11 @@ final class Workspace {
                 faults.addAll(IntList.of(rpc.blockingFaults));
                 faults.add(inner.getFault(Site.REQUEST));
                 faults.add(inner.getFault(Site.RESPONSE));
+                if (inner.isUndecided(Site.CRASH_AT_END) && step.run().steps.length > 0 && step.run().steps[0].run().isEnded()) {
+                    faults.add(inner.getFault(Site.CRASH_AT_END));
+                }
+            } else if (step.child() instanceof Child.Internal internal && internal.stepNameId >= 0 && top.contains(site)) {
+                faults.add(sites.getChild(site, internal.stepNameId).getFault(Site.CRASH_AT_START));
             }
             collectFaults(step.run(), inner, top, faults);
         }
