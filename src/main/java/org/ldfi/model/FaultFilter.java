@@ -35,10 +35,10 @@ public record FaultFilter(List<FaultKind> kinds, List<String> include, List<Stri
     }
 
     public boolean hasMidRunCrash() {
- return kinds.stream().anyMatch(FaultKind::isMidRunCrash);
- }
+        return kinds.stream().anyMatch(FaultKind::isMidRunCrash);
+    }
 
- /** Returns the cursor at the start of the subjects of {@code kind}. */
+    /** Returns the cursor at the start of the subjects of {@code kind}. */
     public Cursor createCursor(FaultKind kind) {
         List<String> included = include.isEmpty() ? List.of("*") : include;
         return new Cursor(Set.copyOf(kinds.contains(kind) ? included : List.of()), Set.copyOf(exclude))

@@ -44,14 +44,16 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         return generateCase(seed, random, mesh, pickMaxFaults(random, mesh), FaultKind.DEFAULTS);
     }
 
-    /** The same with races in half of the meshes, and with all fault kinds or a random subset of them. */
+    /** The same with races in most of the meshes, and with all fault kinds or a random subset of them. */
     public static DifferentialCase generateExtendedCase(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        Mesh mesh = HostileMeshGenerator.generate(seed, random.nextBoolean());
+        Mesh mesh = HostileMeshGenerator.generate(seed, random.nextBoolean() || seed % 3 == 0);
         List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
         for (int count = random.nextInt(5); count > 0; count--) {
             kinds.remove(random.nextInt(kinds.size()));
         }
+        // Only a campaign with no crash in mid-run uses the bounds, whose races need testing too.
+        kinds.removeIf(kind -> seed % 3 == 0 && kind.isMidRunCrash());
         int maxFaults = countOracleRuns(mesh, kinds, 1) > MAX_POINTS_FOR_THREE_EXTENDED_FAULTS ? 2 : 3;
         return generateCase(seed, random, mesh, maxFaults, kinds);
     }

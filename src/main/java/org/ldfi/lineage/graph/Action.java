@@ -1,8 +1,8 @@
 package org.ldfi.lineage.graph;
 
-import org.ldfi.model.SpanKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.SpanKind;
 
 /** What a rule does in one state. */
 public sealed interface Action {

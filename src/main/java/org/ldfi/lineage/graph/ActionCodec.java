@@ -1,12 +1,12 @@
 package org.ldfi.lineage.graph;
 
-import org.ldfi.lineage.graph.proto.RaceMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import org.ldfi.lineage.graph.proto.ActionMessage;
 import org.ldfi.lineage.graph.proto.AttributeTestMessage;
 import org.ldfi.lineage.graph.proto.ChildMessage;
+import org.ldfi.lineage.graph.proto.RaceMessage;
 import org.ldfi.model.SpanKind;
 
 /** Converts actions to and from their stored form. */
@@ -19,13 +19,17 @@ public final class ActionCodec {
         if (action instanceof Action.Stage stage) {
             message.setStage(encodeStage(stage));
         } else if (action instanceof Action.Prefix prefix) {
-            message.getPrefixBuilder().setRuleKey(prefix.ruleKey()).setStateKey(prefix.stateKey()).setHorizonMs(prefix.horizonMs()).setStage(encodeStage(prefix.stage()));
+            message.getPrefixBuilder()
+                    .setRuleKey(prefix.ruleKey())
+                    .setStateKey(prefix.stateKey())
+                    .setHorizonMs(prefix.horizonMs())
+                    .setStage(encodeStage(prefix.stage()));
         } else if (action instanceof Action.End end) {
             message.getEndBuilder().setResult(end.result()).setTailMs(end.tailMs());
         } else if (action instanceof Action.Race race) {
- message.setRace(encodeRace(race.kind()));
- } else {
- message.setSelectByContext(true);
+            message.setRace(encodeRace(race.kind()));
+        } else {
+            message.setSelectByContext(true);
         }
         String content = message.build().toByteString().toString(StandardCharsets.ISO_8859_1);
         return message.setKey(Keys.hashText(content)).build();
@@ -34,11 +38,16 @@ public final class ActionCodec {
     static Action decodeAction(ActionMessage message) {
         return switch (message.getKindCase()) {
             case STAGE -> decodeStage(message.getStage());
-            case PREFIX -> new Action.Prefix(message.getPrefix().getRuleKey(), message.getPrefix().getStateKey(), message.getPrefix().getHorizonMs(), decodeStage(message.getPrefix().getStage()));
+            case PREFIX ->
+                new Action.Prefix(
+                        message.getPrefix().getRuleKey(),
+                        message.getPrefix().getStateKey(),
+                        message.getPrefix().getHorizonMs(),
+                        decodeStage(message.getPrefix().getStage()));
             case END ->
                 new Action.End(message.getEnd().getResult(), message.getEnd().getTailMs());
             case RACE -> new Action.Race(decodeRace(message.getRace()));
- case SELECT_BY_CONTEXT -> new Action.SelectByContext();
+            case SELECT_BY_CONTEXT -> new Action.SelectByContext();
             case KIND_NOT_SET -> throw new IllegalArgumentException("action " + message.getKey() + " has no kind");
         };
     }
@@ -56,26 +65,34 @@ public final class ActionCodec {
 
     private static ActionMessage.Stage encodeStage(Action.Stage stage) {
         ActionMessage.Stage.Builder builder = ActionMessage.Stage.newBuilder().setNumber(stage.number());
-        Optional.ofNullable(stage.timing()).ifPresent(timing -> builder.setPastKey(timing.pastKey()).setPreviousEndMs(timing.previousEndMs()));
+        Optional.ofNullable(stage.timing())
+                .ifPresent(timing -> builder.setPastKey(timing.pastKey()).setPreviousEndMs(timing.previousEndMs()));
         stage.children().forEach(child -> builder.addChildren(encodeChild(child)));
         return builder.build();
     }
 
     private static Action.Stage decodeStage(ActionMessage.Stage message) {
-        return new Action.Stage(message.getNumber(), decodeChildren(message.getChildrenList()),
+        return new Action.Stage(
+                message.getNumber(),
+                decodeChildren(message.getChildrenList()),
                 message.hasPastKey() ? new Action.Timing(message.getPastKey(), message.getPreviousEndMs()) : null);
     }
 
     private static RaceMessage encodeRace(SpanKind.Race race) {
-        RaceMessage.Builder message = RaceMessage.newBuilder().addAllSuccesses(race.successes()).setMinSuccess(race.minSuccess());
-        race.branches().forEach(branch -> message.addBranchesBuilder().setName(branch.name()).setOffsetMs(branch.offsetMs()));
+        RaceMessage.Builder message =
+                RaceMessage.newBuilder().addAllSuccesses(race.successes()).setMinSuccess(race.minSuccess());
+        race.branches()
+                .forEach(branch ->
+                        message.addBranchesBuilder().setName(branch.name()).setOffsetMs(branch.offsetMs()));
         Optional.ofNullable(race.failureResult()).ifPresent(message::setFailureResult);
         return message.build();
     }
 
     private static SpanKind.Race decodeRace(RaceMessage message) {
         return new SpanKind.Race(
-                message.getBranchesList().stream().map(branch -> new SpanKind.Race.Branch(branch.getName(), branch.getOffsetMs())).toList(),
+                message.getBranchesList().stream()
+                        .map(branch -> new SpanKind.Race.Branch(branch.getName(), branch.getOffsetMs()))
+                        .toList(),
                 List.copyOf(message.getSuccessesList()),
                 message.getMinSuccess(),
                 message.hasFailureResult() ? message.getFailureResult() : null);
@@ -99,8 +116,8 @@ public final class ActionCodec {
         } else if (kind instanceof SpanKind.Deadline deadline) {
             message.setDeadlineMs(deadline.timeoutMs());
         } else if (kind instanceof SpanKind.Race race) {
- message.setRace(encodeRace(race));
- } else if (kind instanceof SpanKind.CounterAdd add) {
+            message.setRace(encodeRace(race));
+        } else if (kind instanceof SpanKind.CounterAdd add) {
             message.setCounterAdd(add.key());
         } else if (kind instanceof SpanKind.CounterTest test) {
             message.getCounterTestBuilder()
@@ -139,7 +156,7 @@ public final class ActionCodec {
                         rpc.hasInput() ? rpc.getInput() : null);
             case DEADLINE_MS -> new SpanKind.Deadline(message.getDeadlineMs());
             case RACE -> decodeRace(message.getRace());
- case COUNTER_ADD -> new SpanKind.CounterAdd(message.getCounterAdd());
+            case COUNTER_ADD -> new SpanKind.CounterAdd(message.getCounterAdd());
             case COUNTER_TEST -> new SpanKind.CounterTest(test.getKey(), test.getAtLeast(), test.getFinal());
             case ATTRIBUTE_TEST -> decodeTest(message.getAttributeTest());
             case KIND_NOT_SET -> throw new IllegalArgumentException("child " + message.getName() + " has no kind");

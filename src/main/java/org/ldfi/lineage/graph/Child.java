@@ -19,11 +19,11 @@ public abstract sealed class Child {
         public final Rule rule;
 
         /** For a handler's step, if {@code crash-before} is in scope, the name of its {@link Site}; otherwise -1. */
- public final int stepNameId;
+        public final int stepNameId;
 
- Internal(ChildSpec spec, Rule rule, int stepNameId) {
- super(spec);
- this.stepNameId = stepNameId;
+        Internal(ChildSpec spec, Rule rule, int stepNameId) {
+            super(spec);
+            this.stepNameId = stepNameId;
             this.rule = rule;
         }
     }
@@ -39,11 +39,17 @@ public abstract sealed class Child {
         public final int[] blockingFaults;
 
         /** The variable of the instance, if instances can die in mid-run; otherwise -1. */
- final int instanceVariable;
+        final int instanceVariable;
 
- Rpc(ChildSpec spec, int nameId, Rule handler, int[] refusingFaults, int[] blockingFaults, int instanceVariable) {
- super(spec);
- this.instanceVariable = instanceVariable;
+        Rpc(
+                ChildSpec spec,
+                int nameId,
+                Rule handler,
+                int[] refusingFaults,
+                int[] blockingFaults,
+                int instanceVariable) {
+            super(spec);
+            this.instanceVariable = instanceVariable;
             this.kind = (SpanKind.Rpc) spec.kind();
             this.nameId = nameId;
             this.handler = new Internal(ChildSpec.HANDLER, handler, -1);

@@ -11,9 +11,9 @@ import java.util.List;
  */
 final class DeathHistory {
     /** The run of a step at whose start the instance dies, before truncation. It follows no rule. */
- static final Derivation CRASHED_STEP = Derivation.createLeaf(Derivation.UNKNOWN, Derivation.NEVER_MS);
+    static final Derivation CRASHED_STEP = Derivation.createLeaf(Derivation.UNKNOWN, Derivation.NEVER_MS);
 
- private final Scenario scenario;
+    private final Scenario scenario;
     private Int2LongMap deathTimesMs = new Int2LongOpenHashMap();
     private long[] deadInstances = {};
 
@@ -31,7 +31,9 @@ final class DeathHistory {
     }
 
     long getDeathTimeMs(Child.Rpc rpc) {
-        return deathTimesMs.isEmpty() ? Derivation.NEVER_MS : deathTimesMs.getOrDefault(rpc.instanceVariable, Derivation.NEVER_MS);
+        return deathTimesMs.isEmpty()
+                ? Derivation.NEVER_MS
+                : deathTimesMs.getOrDefault(rpc.instanceVariable, Derivation.NEVER_MS);
     }
 
     /** Replaces the history with that of {@code root}, and returns whether it has changed. */
@@ -84,11 +86,15 @@ final class DeathHistory {
             }
         }
         Derivation.Step[] kept = steps.toArray(Derivation.Step[]::new);
-        Derivation.Hypothesis hypothesis = run.hypothesis != null && run.hypothesis.timeMs() <= deathMs ? run.hypothesis : null;
+        Derivation.Hypothesis hypothesis =
+                run.hypothesis != null && run.hypothesis.timeMs() <= deathMs ? run.hypothesis : null;
         if (run.durationMs <= deathMs) {
             return new Derivation(run.result, run.durationMs, kept, hypothesis, run.finalState);
         }
-        if (hypothesis == null && run != CRASHED_STEP && child instanceof Child.Internal internal && internal.rule.isOpaque()) {
+        if (hypothesis == null
+                && run != CRASHED_STEP
+                && child instanceof Child.Internal internal
+                && internal.rule.isOpaque()) {
             // Lineage holds no tombstone of an opaque span, so the set must run.
             hypothesis = new Derivation.Hypothesis(~internal.rule.key, internal.rule, deathMs);
         }

@@ -1,9 +1,9 @@
 package org.ldfi.lineage.graph;
 
-import org.ldfi.model.SpanKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.SpanKind;
 
 /**
  * Derives the run of a {@link Scenario} from observed alternatives, with exact times and counters. One thread uses it.
@@ -27,13 +27,11 @@ public final class Deriver {
     private static final Derivation TRUE = Derivation.createLeaf(ResultTable.TRUE, 0);
     private static final Derivation FALSE = Derivation.createLeaf(ResultTable.FALSE, 0);
 
-    
-
- private final Scenario scenario;
+    private final Scenario scenario;
     private final LineageGraph graph;
     private final AtHypothesis atHypothesis;
     private final CounterHistory history;
- private final DeathHistory deaths;
+    private final DeathHistory deaths;
     private final RuleCache<Derivation> cache;
     private final List<Derivation.Step> stepStack = new ArrayList<>();
 
@@ -42,7 +40,7 @@ public final class Deriver {
         this.graph = scenario.getGraph();
         this.atHypothesis = atHypothesis;
         history = new CounterHistory(graph.getCounters());
- deaths = new DeathHistory(scenario);
+        deaths = new DeathHistory(scenario);
         cache = new RuleCache<>(20_000 + 2 * graph.getRules().size());
     }
 
@@ -53,7 +51,7 @@ public final class Deriver {
             history.loadAdditions(ADDED);
         }
         deaths.clear();
- for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
+        for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
             Derivation root = deriveRule(graph.getRoot(), scenario.getSites().getRoot(), 0, 0);
             history.loadAdditions(root);
             if (!deaths.updateFrom(root) && history.agreesWith(root, 0)) {
@@ -65,8 +63,8 @@ public final class Deriver {
 
     private Derivation deriveRule(Rule rule, Site site, long context, long startMs) {
         boolean isCacheable = !deaths.touches(rule);
- long inputHash = isCacheable ? scenario.hashInjections(rule, site, context) : 0;
- Derivation run = isCacheable ? cache.get(rule, inputHash) : null;
+        long inputHash = isCacheable ? scenario.hashInjections(rule, site, context) : 0;
+        Derivation run = isCacheable ? cache.get(rule, inputHash) : null;
         if (run == null || !history.agreesWith(run, startMs)) {
             scenario.getMeter().addWork(WORK_PER_RULE);
             State first = rule.initialState;
@@ -74,8 +72,8 @@ public final class Deriver {
                     ? deriveRace(first, race.kind(), site, context, startMs)
                     : followAlternatives(rule, site, context, startMs);
             if (isCacheable) {
- cache.put(rule, inputHash, run);
- }
+                cache.put(rule, inputHash, run);
+            }
         }
         return run;
     }
@@ -132,7 +130,8 @@ public final class Deriver {
     }
 
     /** Ends a run that has reached {@code reached}, and delays that hypothesis by as much as tombstones have shown. */
-    private Derivation followPrefixes(int firstStep, Derivation.Hypothesis reached, Site site, long context, long startMs) {
+    private Derivation followPrefixes(
+            int firstStep, Derivation.Hypothesis reached, Site site, long context, long startMs) {
         long key = reached.key();
         long stageStartMs = reached.timeMs();
         long unknownFromMs = Derivation.NEVER_MS;
@@ -143,10 +142,13 @@ public final class Deriver {
             long stageEndMs = state.children.length == 0 ? Derivation.NEVER_MS : stageStartMs;
             for (Child child : state.children) {
                 long offsetMs = stageStartMs + child.spec.offsetMs();
-                Derivation run = deriveChild(child, site, State.extendContext(context, key, state.action), startMs + offsetMs);
+                Derivation run =
+                        deriveChild(child, site, State.extendContext(context, key, state.action), startMs + offsetMs);
                 stepStack.add(new Derivation.Step(child, state, offsetMs, run));
                 stageEndMs = Math.max(stageEndMs, offsetMs + run.durationMs);
-                guard += run.result == Derivation.UNKNOWN ? 0 : graph.getResults().getGuardTerm(child, run.result);
+                guard += run.result == Derivation.UNKNOWN
+                        ? 0
+                        : graph.getResults().getGuardTerm(child, run.result);
             }
             key = Keys.getStateKey(key, guard);
             stageStartMs = stageEndMs;
@@ -154,7 +156,9 @@ public final class Deriver {
                 break;
             }
         }
-        return createUnknown(popSteps(firstStep), new Derivation.Hypothesis(reached.key(), reached.rule(), Math.min(unknownFromMs, stageStartMs)));
+        return createUnknown(
+                popSteps(firstStep),
+                new Derivation.Hypothesis(reached.key(), reached.rule(), Math.min(unknownFromMs, stageStartMs)));
     }
 
     /** A branch that nobody has seen to start is a hypothesis. It never ends, and the others may still decide. */
@@ -171,24 +175,31 @@ public final class Deriver {
             if (state == null) {
                 tally.addBranch(branch, null, 0);
                 if (hypothesis == null) {
-                    hypothesis = new Derivation.Hypothesis(Keys.getStateKey(race.key, guard), race.rule, branch.offsetMs());
+                    hypothesis =
+                            new Derivation.Hypothesis(Keys.getStateKey(race.key, guard), race.rule, branch.offsetMs());
                 }
             } else {
-                Derivation run = deriveChild(state.children[0], site, state.extendContext(context), startMs + branch.offsetMs());
+                Derivation run =
+                        deriveChild(state.children[0], site, state.extendContext(context), startMs + branch.offsetMs());
                 stepStack.add(new Derivation.Step(state.children[0], state, branch.offsetMs(), run));
-                String result = run.result == Derivation.UNKNOWN ? null : graph.getResults().getName(run.result);
+                String result = run.result == Derivation.UNKNOWN
+                        ? null
+                        : graph.getResults().getName(run.result);
                 tally.addBranch(branch, result, branch.offsetMs() + run.durationMs);
             }
         }
         String result = tally.computeResult();
         return result == null
                 ? createUnknown(popSteps(firstStep), hypothesis)
-                : new Derivation(graph.getResults().getId(result), tally.computeEndMs(), popSteps(firstStep), hypothesis, null);
+                : new Derivation(
+                        graph.getResults().getId(result), tally.computeEndMs(), popSteps(firstStep), hypothesis, null);
     }
 
     private Derivation deriveChild(Child child, Site site, long context, long startMs) {
         if (child instanceof Child.Internal internal) {
-            return scenario.isCrashPoint(internal, site) ? DeathHistory.CRASHED_STEP : deriveRule(internal.rule, site, context, startMs);
+            return scenario.isCrashPoint(internal, site)
+                    ? DeathHistory.CRASHED_STEP
+                    : deriveRule(internal.rule, site, context, startMs);
         } else if (child instanceof Child.Rpc rpc) {
             return deriveRpc(rpc, scenario.getSites().getChild(site, rpc.nameId), context, startMs);
         } else if (child instanceof Child.Deadline deadline) {
@@ -206,7 +217,7 @@ public final class Deriver {
         long latencyMs = rpc.kind.latencyMs();
         long timeoutMs = rpc.kind.timeoutMs();
         boolean responseLost = site.isInjected(Site.RESPONSE);
- long deathTimeMs = deaths.getDeathTimeMs(rpc);
+        long deathTimeMs = deaths.getDeathTimeMs(rpc);
         if (site.isInjected(Site.REQUEST) || scenario.isAnyOn(rpc.blockingFaults)) {
             return Derivation.createLeaf(ResultTable.TIMEOUT, timeoutMs);
         } else if (scenario.isAnyOn(rpc.refusingFaults) || deathTimeMs < startMs + latencyMs) {

@@ -92,8 +92,9 @@ public final class Lineage {
             long key = partition.getGraphKey(experiment.seed(), experiment.request(), evidence.attributesTraced());
             try {
                 Set<TraceNode> crashedSteps = SemanticsCheck.checkTrace(experiment, root);
-                observation.setFragment(TraceReducer.reduceTrace(graphs.getOrDefault(key, emptyGraph), root, crashedSteps)
-                        .setGraphKey(key));
+                observation.setFragment(
+                        TraceReducer.reduceTrace(graphs.getOrDefault(key, emptyGraph), root, crashedSteps)
+                                .setGraphKey(key));
             } catch (BrokenPromiseException exception) {
                 observation.setBrokenPromise(String.valueOf(exception.getMessage()));
             }

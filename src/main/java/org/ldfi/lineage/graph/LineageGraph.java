@@ -1,6 +1,5 @@
 package org.ldfi.lineage.graph;
 
-import java.util.Optional;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.proto.ActionMessage;
 import org.ldfi.lineage.graph.proto.Fragment;
@@ -27,7 +27,7 @@ public final class LineageGraph {
     private final Long2ObjectMap<Action> actions = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Rule> rulesByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<KnownPrefix> prefixesByStateKey = new Long2ObjectOpenHashMap<>();
- private final List<Rule> rules = new ArrayList<>();
+    private final List<Rule> rules = new ArrayList<>();
     private final Dictionary<Object> variables = new Dictionary<>();
     private final Dictionary<String> rpcNames = new Dictionary<>();
     private final Map<String, Counter> countersByKey = new HashMap<>();
@@ -115,7 +115,10 @@ public final class LineageGraph {
             Action action = actions.get(fragment.getAlternatives(index + 2));
             if (action instanceof Action.Prefix prefix) {
                 State state = createState(key, rulesByKey.get(prefix.ruleKey()), prefix.stage());
-                prefixesByStateKey.merge(prefix.stateKey(), new KnownPrefix(state, prefix.horizonMs()), (known, added) -> added.horizonMs() > known.horizonMs() ? added : known);
+                prefixesByStateKey.merge(
+                        prefix.stateKey(),
+                        new KnownPrefix(state, prefix.horizonMs()),
+                        (known, added) -> added.horizonMs() > known.horizonMs() ? added : known);
             } else if (sourceKey == 0) {
                 Rule rule = rulesByKey.get(key);
                 rule.initialState = createState(key, rule, action);
@@ -134,9 +137,9 @@ public final class LineageGraph {
                 : new Child[0];
         int result = action instanceof Action.End end ? results.intern(end.result()) : -1;
         if (action instanceof Action.Race race) {
- Optional.ofNullable(race.kind().failureResult()).ifPresent(results::intern);
- }
- opaqueRuleSeen |= action instanceof Action.SelectByContext;
+            Optional.ofNullable(race.kind().failureResult()).ifPresent(results::intern);
+        }
+        opaqueRuleSeen |= action instanceof Action.SelectByContext;
         State state = new State(key, rule, action, children, result);
         states.put(key, state);
         return state;
@@ -157,8 +160,10 @@ public final class LineageGraph {
     private Child linkChild(Rule owner, RuleScope scope, ChildSpec spec) {
         SpanKind kind = spec.kind();
         if (kind instanceof SpanKind.Internal || kind instanceof SpanKind.Race) {
-            int stepNameId = scope.isStep(spec) && faultKinds.contains(FaultKind.CRASH_BEFORE) ? rpcNames.intern(FaultKind.STEP_SEPARATOR + spec.name()) : -1;
- return new Child.Internal(spec, linkRule(owner, scope.enter(spec)), stepNameId);
+            int stepNameId = scope.isStep(spec) && faultKinds.contains(FaultKind.CRASH_BEFORE)
+                    ? rpcNames.intern(FaultKind.STEP_SEPARATOR + spec.name())
+                    : -1;
+            return new Child.Internal(spec, linkRule(owner, scope.enter(spec)), stepNameId);
         } else if (kind instanceof SpanKind.Rpc rpc) {
             Rule handler = linkRule(owner, scope.enter(spec));
             String callee = handler.scope.service();
@@ -167,8 +172,10 @@ public final class LineageGraph {
             int[] blocking = scope.depth() == 0
                     ? internFaults()
                     : internFaults(new Fault(FaultKind.PARTITION, scope.service() + FaultKind.LINK_SEPARATOR + callee));
-            int instance = faultKinds.stream().anyMatch(FaultKind::isMidRunCrash) ? variables.intern(new Instance(rpc.instance())) : -1;
- return new Child.Rpc(spec, rpcNames.intern(spec.name()), handler, refusing, blocking, instance);
+            int instance = faultKinds.stream().anyMatch(FaultKind::isMidRunCrash)
+                    ? variables.intern(new Instance(rpc.instance()))
+                    : -1;
+            return new Child.Rpc(spec, rpcNames.intern(spec.name()), handler, refusing, blocking, instance);
         } else if (kind instanceof SpanKind.Deadline deadline) {
             Child operand = linkChild(owner, scope.enter(spec), spec.operands().get(0));
             return new Child.Deadline(spec, deadline.timeoutMs(), operand);
@@ -233,9 +240,9 @@ public final class LineageGraph {
             Arrays.stream(rpc.refusingFaults).forEach(variable -> Bits.set(rule.variables, variable, true));
             Arrays.stream(rpc.blockingFaults).forEach(variable -> Bits.set(rule.variables, variable, true));
             if (rpc.instanceVariable >= 0) {
- Bits.set(rule.variables, rpc.instanceVariable, true);
- }
- rule.rpcNameMask |= 1L << rpc.nameId;
+                Bits.set(rule.variables, rpc.instanceVariable, true);
+            }
+            rule.rpcNameMask |= 1L << rpc.nameId;
             rule.contextual |= rpc.kind.input() == null && rpc.handler.rule.contextual;
         } else if (child instanceof Child.Deadline deadline) {
             summarizeChild(rule, deadline.operand, summarized);

@@ -20,12 +20,15 @@ public final class RaceTally {
     }
 
     public static List<SpanKind.Race.Branch> sortBranches(SpanKind.Race kind) {
-        return kind.branches().stream().sorted(Comparator.comparingLong(SpanKind.Race.Branch::offsetMs)).toList();
+        return kind.branches().stream()
+                .sorted(Comparator.comparingLong(SpanKind.Race.Branch::offsetMs))
+                .toList();
     }
 
     /** Returns whether the result of {@code branch} is the race's when too few branches succeed. */
     public static boolean isFailureSource(SpanKind.Race kind, SpanKind.Race.Branch branch) {
-        return kind.failureResult() == null && branch.equals(kind.branches().get(kind.branches().size() - 1));
+        return kind.failureResult() == null
+                && branch.equals(kind.branches().get(kind.branches().size() - 1));
     }
 
     /** Returns the guard of the state that holds the child for {@code branchName}. */
@@ -34,7 +37,11 @@ public final class RaceTally {
     }
 
     boolean isStarted(SpanKind.Race.Branch branch) {
-        return successes.stream().filter(success -> success.offsetMs() < branch.offsetMs() && success.endMs() <= branch.offsetMs()).count() < kind.minSuccess();
+        return successes.stream()
+                        .filter(success ->
+                                success.offsetMs() < branch.offsetMs() && success.endMs() <= branch.offsetMs())
+                        .count()
+                < kind.minSuccess();
     }
 
     /** Adds a started branch. A null {@code result} means that it never ends. */
@@ -47,7 +54,12 @@ public final class RaceTally {
     }
 
     long computeEndMs() {
-        return successes.stream().mapToLong(Success::endMs).sorted().skip(kind.minSuccess() - 1L).findFirst().orElse(lastEndMs);
+        return successes.stream()
+                .mapToLong(Success::endMs)
+                .sorted()
+                .skip(kind.minSuccess() - 1L)
+                .findFirst()
+                .orElse(lastEndMs);
     }
 
     /** Returns null if the race never ends. */
@@ -55,8 +67,15 @@ public final class RaceTally {
     String computeResult() {
         long endMs = computeEndMs();
         if (successes.size() >= kind.minSuccess()) {
-            return kind.successes().get(successes.stream().filter(success -> success.endMs() <= endMs).mapToInt(Success::rank).max().orElseThrow());
+            return kind.successes()
+                    .get(successes.stream()
+                            .filter(success -> success.endMs() <= endMs)
+                            .mapToInt(Success::rank)
+                            .max()
+                            .orElseThrow());
         }
-        return endMs >= Derivation.NEVER_MS ? null : kind.failureResult() == null ? lastBranchResult : kind.failureResult();
+        return endMs >= Derivation.NEVER_MS
+                ? null
+                : kind.failureResult() == null ? lastBranchResult : kind.failureResult();
     }
 }

@@ -12,13 +12,20 @@ public final class ResultTable {
     public static final int UNAVAILABLE = 3;
     public static final int TRUE = 4;
     public static final int FALSE = 5;
- public static final int CRASHED = 6;
+    public static final int CRASHED = 6;
 
     private final Dictionary<String> names = new Dictionary<>();
     private final LongArrayList keys = new LongArrayList();
 
     ResultTable() {
-        List.of(Results.PASS, Results.OK, Results.TIMEOUT, Results.UNAVAILABLE, Results.TRUE, Results.FALSE, Results.CRASHED)
+        List.of(
+                        Results.PASS,
+                        Results.OK,
+                        Results.TIMEOUT,
+                        Results.UNAVAILABLE,
+                        Results.TRUE,
+                        Results.FALSE,
+                        Results.CRASHED)
                 .forEach(this::intern);
     }
 
@@ -31,11 +38,11 @@ public final class ResultTable {
     }
 
     /** Requires a result that the graph holds. */
- public int getId(String result) {
- return names.findId(result);
- }
+    public int getId(String result) {
+        return names.findId(result);
+    }
 
- public String getName(int id) {
+    public String getName(int id) {
         return names.getValues().get(id);
     }
 

@@ -22,7 +22,11 @@ record RuleScope(long key, int depth, String service, boolean holdsSteps) {
             return new RuleScope(Keys.combine(message, Keys.hashText(callee) + depth), depth + 1, callee, true);
         }
         String input = child.kind() instanceof SpanKind.Internal internal ? internal.input() : null;
-        return new RuleScope(Keys.combine(getNestedKey(child), Keys.hashText(input)), depth, service, holdsSteps && child.kind() instanceof SpanKind.Internal && !isStep(child));
+        return new RuleScope(
+                Keys.combine(getNestedKey(child), Keys.hashText(input)),
+                depth,
+                service,
+                holdsSteps && child.kind() instanceof SpanKind.Internal && !isStep(child));
     }
 
     boolean isStep(ChildSpec child) {

@@ -25,7 +25,7 @@ public final class Scenario {
     private final long[] onWithoutCounters;
 
     private int trackedCount;
- private int midRunCrashCount;
+    private int midRunCrashCount;
 
     public Scenario(LineageGraph graph, FaultFilter filter) {
         this.graph = graph;
@@ -67,7 +67,9 @@ public final class Scenario {
 
     /** Returns whether the instance dies when the handler at {@code site} starts {@code child}. */
     boolean isCrashPoint(Child.Internal child, Site site) {
-        return midRunCrashCount > 0 && child.stepNameId >= 0 && sites.getChild(site, child.stepNameId).isInjected(Site.CRASH_AT_START);
+        return midRunCrashCount > 0
+                && child.stepNameId >= 0
+                && sites.getChild(site, child.stepNameId).isInjected(Site.CRASH_AT_START);
     }
 
     public boolean isOn(int variable) {
@@ -102,9 +104,9 @@ public final class Scenario {
         } else {
             sites.getSite(fault).injectedDrops ^= 1 << SiteTree.getDrop(fault);
             recordDropDecision(fault, injected ? 1 : -1, true);
- if (SiteTree.isMidRunCrash(fault)) {
- midRunCrashCount += injected ? 1 : -1;
- }
+            if (SiteTree.isMidRunCrash(fault)) {
+                midRunCrashCount += injected ? 1 : -1;
+            }
         }
     }
 

@@ -1,12 +1,12 @@
 package org.ldfi.lineage.graph;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,26 +29,26 @@ final class SemanticsCheck {
     private final Map<String, LongList> additionTimes = new HashMap<>();
     private final List<TraceNode> counterTests = new ArrayList<>();
     private final Set<TraceNode> crashedSteps = Collections.newSetFromMap(new IdentityHashMap<>());
- private final Set<Fault> faults;
- private final boolean hasMidRunCrash;
+    private final Set<Fault> faults;
+    private final boolean hasMidRunCrash;
 
     private SemanticsCheck(Experiment experiment) {
         request = experiment.request();
- hasMidRunCrash = experiment.faults().hasMidRunCrash();
+        hasMidRunCrash = experiment.faults().hasMidRunCrash();
         faults = new HashSet<>(experiment.faults().faults());
     }
 
     /**
- * Returns the steps at whose start an instance died, which show nothing of their rules.
- *
- * @throws BrokenPromiseException if a span of {@code root} breaks the rule of its kind
- */
+     * Returns the steps at whose start an instance died, which show nothing of their rules.
+     *
+     * @throws BrokenPromiseException if a span of {@code root} breaks the rule of its kind
+     */
     static Set<TraceNode> checkTrace(Experiment experiment, TraceNode root) {
         SemanticsCheck check = new SemanticsCheck(experiment);
         require(root, root.getKind() instanceof SpanKind.Internal);
         check.checkSpan(root, "", null);
         check.counterTests.forEach(check::checkCounterTest);
- return check.crashedSteps;
+        return check.crashedSteps;
     }
 
     private void checkSpan(TraceNode span, String pathPrefix, @Nullable String instance) {
@@ -66,7 +66,8 @@ final class SemanticsCheck {
             if (hasMidRunCrash && !children.isEmpty()) {
                 dropped |= faults.contains(new Fault(FaultKind.CRASH_DURING, path));
                 InjectionPoints.listSteps(children.get(0)).stream()
-                        .filter(step -> faults.contains(new Fault(FaultKind.CRASH_BEFORE, path + FaultKind.STEP_SEPARATOR + step.getName())))
+                        .filter(step -> faults.contains(
+                                new Fault(FaultKind.CRASH_BEFORE, path + FaultKind.STEP_SEPARATOR + step.getName())))
                         .forEach(crashedSteps::add);
             }
             checkRpc(span, rpc, dropped);
@@ -74,13 +75,9 @@ final class SemanticsCheck {
             childPrefix = children.isEmpty() ? path : path + "/";
         } else if (kind instanceof SpanKind.Deadline deadline) {
             require(span, children.size() == 1 && children.get(0).getStartMs() == span.getStartMs());
-            checkLimit(
-                    span,
-                    deadline.timeoutMs(),
-                    children.get(0).getResult(),
-                    getEndMs(children.get(0)));
+            checkLimit(span, deadline.timeoutMs(), children.get(0).getResult(), getEndMs(children.get(0)));
         } else if (kind instanceof SpanKind.Race race) {
- checkRace(span, race);
+            checkRace(span, race);
         } else if (kind instanceof SpanKind.CounterAdd add) {
             checkLeaf(span, Results.OK);
             additionTimes.computeIfAbsent(add.key(), key -> new LongArrayList()).add(span.getStartMs());
@@ -114,13 +111,19 @@ final class SemanticsCheck {
         RaceTally tally = new RaceTally(race);
         for (SpanKind.Race.Branch branch : RaceTally.sortBranches(race)) {
             TraceNode child = childrenByName.get(branch.name());
-            require(span, (tally.isStarted(branch) && span.getStartMs() + branch.offsetMs() <= getDeathTimeMs(span)) == (child != null));
+            require(
+                    span,
+                    (tally.isStarted(branch) && span.getStartMs() + branch.offsetMs() <= getDeathTimeMs(span))
+                            == (child != null));
             if (child != null) {
                 require(span, child.getStartMs() == span.getStartMs() + branch.offsetMs());
-                tally.addBranch(branch, InjectionPoints.isTombstone(child) ? null : child.getResult(), child.getEndMs() - span.getStartMs());
- } else if (tally.isStarted(branch)) {
- tally.addBranch(branch, null, 0);
- }
+                tally.addBranch(
+                        branch,
+                        InjectionPoints.isTombstone(child) ? null : child.getResult(),
+                        child.getEndMs() - span.getStartMs());
+            } else if (tally.isStarted(branch)) {
+                tally.addBranch(branch, null, 0);
+            }
         }
         checkEnd(span, tally.computeResult(), span.getStartMs() + tally.computeEndMs());
     }
@@ -131,7 +134,12 @@ final class SemanticsCheck {
     }
 
     private static void checkEnd(TraceNode span, @Nullable String result, long endMs) {
-        require(span, endMs > getDeathTimeMs(span) || (span.getEndMs() == endMs && span.getResult().equals(result) && !InjectionPoints.isTombstone(span)));
+        require(
+                span,
+                endMs > getDeathTimeMs(span)
+                        || (span.getEndMs() == endMs
+                                && span.getResult().equals(result)
+                                && !InjectionPoints.isTombstone(span)));
     }
 
     /** The evidence checks have shown that a tombstone's end is its instance's death time. */

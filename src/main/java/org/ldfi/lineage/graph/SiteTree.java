@@ -15,11 +15,12 @@ import org.ldfi.model.FaultSet;
 
 /** The attempt paths that one thread has visited, and the conversion between fault numbers and faults. */
 public final class SiteTree {
-    private static final List<FaultKind> DROP_KINDS = List.of(FaultKind.DROP_REQUEST, FaultKind.DROP_RESPONSE, FaultKind.CRASH_DURING, FaultKind.CRASH_BEFORE);
+    private static final List<FaultKind> DROP_KINDS =
+            List.of(FaultKind.DROP_REQUEST, FaultKind.DROP_RESPONSE, FaultKind.CRASH_DURING, FaultKind.CRASH_BEFORE);
 
     private static final String STEP_PREFIX = String.valueOf(FaultKind.STEP_SEPARATOR);
 
- private final LineageGraph graph;
+    private final LineageGraph graph;
     private final FaultFilter filter;
     private final List<Site> sites = new ArrayList<>();
     private final Dictionary<List<FaultFilter.Cursor>> filterStates = new Dictionary<>();
@@ -89,7 +90,7 @@ public final class SiteTree {
             names.push(graph.getRpcNames().getValues().get(site.nameId));
         }
         String stepName = getDrop(fault) == Site.CRASH_AT_START ? names.removeLast() : "";
- return new Fault(DROP_KINDS.get(getDrop(fault)), String.join("/", names) + stepName);
+        return new Fault(DROP_KINDS.get(getDrop(fault)), String.join("/", names) + stepName);
     }
 
     public FaultSet toFaultSet(IntList faults) {
@@ -102,8 +103,8 @@ public final class SiteTree {
         for (Fault fault : faults.faults()) {
             int drop = DROP_KINDS.indexOf(fault.kind());
             if (drop == Site.CRASH_AT_START) {
- findStepSite(fault.subject()).ifPresent(site -> numbers.add(site.getFault(drop)));
- } else if (drop >= 0) {
+                findStepSite(fault.subject()).ifPresent(site -> numbers.add(site.getFault(drop)));
+            } else if (drop >= 0) {
                 findSite(getRoot(), fault.subject()).ifPresent(site -> numbers.add(site.getFault(drop)));
             } else if (graph.findVariable(fault) >= 0) {
                 numbers.add(graph.findVariable(fault));
@@ -127,7 +128,9 @@ public final class SiteTree {
 
     private Optional<Site> findStepSite(String subject) {
         Optional<Site> site = Optional.empty();
-        for (int start = subject.indexOf(FaultKind.STEP_SEPARATOR); start >= 0 && site.isEmpty(); start = subject.indexOf(FaultKind.STEP_SEPARATOR, start + 1)) {
+        for (int start = subject.indexOf(FaultKind.STEP_SEPARATOR);
+                start >= 0 && site.isEmpty();
+                start = subject.indexOf(FaultKind.STEP_SEPARATOR, start + 1)) {
             int nameId = graph.getRpcNames().findId(subject.substring(start));
             if (nameId >= 0) {
                 site = findSite(getRoot(), subject.substring(0, start)).map(attempt -> getChild(attempt, nameId));
@@ -140,7 +143,7 @@ public final class SiteTree {
         String name = graph.getRpcNames().getValues().get(nameId);
         List<FaultFilter.Cursor> below = new ArrayList<>(2);
         int excludedDrops = 1 << Site.CRASH_AT_END | 1 << Site.CRASH_AT_START;
- for (FaultFilter.Cursor cursor : filterStates.getValues().get(parent.filterState)) {
+        for (FaultFilter.Cursor cursor : filterStates.getValues().get(parent.filterState)) {
             int drop = below.size();
             // A step's name follows its path with no slash, so the last cursor adds the slash before each attempt.
             boolean needsSlash = drop == Site.CRASH_AT_START && parent.parent != null && !name.startsWith(STEP_PREFIX);
@@ -153,6 +156,9 @@ public final class SiteTree {
     }
 
     private static List<FaultFilter.Cursor> createCursors(FaultFilter filter) {
-        return DROP_KINDS.stream().limit(filter.hasMidRunCrash() ? Site.FAULT_COUNT : Site.CRASH_AT_END).map(filter::createCursor).toList();
+        return DROP_KINDS.stream()
+                .limit(filter.hasMidRunCrash() ? Site.FAULT_COUNT : Site.CRASH_AT_END)
+                .map(filter::createCursor)
+                .toList();
     }
 }

@@ -1,7 +1,5 @@
 package org.ldfi.lineage.graph;
 
-import org.ldfi.lineage.InjectionPoints;
-import java.util.Set;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -9,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.lineage.graph.proto.ActionMessage;
 import org.ldfi.lineage.graph.proto.Fragment;
 import org.ldfi.model.SpanKind;
@@ -24,21 +24,21 @@ final class TraceReducer {
 
     private static final Action.Stage NO_CHILDREN = new Action.Stage(0, List.of(), null);
 
- private final LineageGraph graph;
+    private final LineageGraph graph;
     private final Fragment.Builder fragment = Fragment.newBuilder();
     private final Long2ObjectMap<Action> newStates = new Long2ObjectOpenHashMap<>();
     private final LongSet newActions = new LongOpenHashSet();
 
     private final Set<TraceNode> crashedSteps;
 
- private TraceReducer(LineageGraph graph, Set<TraceNode> crashedSteps) {
- this.crashedSteps = crashedSteps;
+    private TraceReducer(LineageGraph graph, Set<TraceNode> crashedSteps) {
+        this.crashedSteps = crashedSteps;
         this.graph = graph;
     }
 
     /** @throws BrokenPromiseException if the trace contradicts itself or {@code graph} */
     static Fragment.Builder reduceTrace(LineageGraph graph, TraceNode root, Set<TraceNode> crashedSteps) {
- TraceReducer reducer = new TraceReducer(graph, crashedSteps);
+        TraceReducer reducer = new TraceReducer(graph, crashedSteps);
         reducer.reduceRule(root, RuleScope.ROOT, 0, false);
         return reducer.fragment;
     }
@@ -142,8 +142,8 @@ final class TraceReducer {
                 reduceRule(handler, scope.enter(spec), lacksInput ? context : 0, lacksInput);
             }
         } else if (spec.kind() instanceof SpanKind.Race race) {
- reduceRace(span, race, scope.enter(spec), context);
- } else if (spec.kind() instanceof SpanKind.Deadline) {
+            reduceRace(span, race, scope.enter(spec), context);
+        } else if (spec.kind() instanceof SpanKind.Deadline) {
             reduceChild(span.getChildren().get(0), spec.operands().get(0), scope.enter(spec), context);
         }
     }
@@ -163,7 +163,11 @@ final class TraceReducer {
         long horizonMs = span.getEndMs() - beginMs;
         State known = graph.findState(stateKey);
         if (known == null) {
-            addAlternative(span, 0, Keys.combine(~stateKey, horizonMs), new Action.Prefix(scope.key(), stateKey, horizonMs, stage));
+            addAlternative(
+                    span,
+                    0,
+                    Keys.combine(~stateKey, horizonMs),
+                    new Action.Prefix(scope.key(), stateKey, horizonMs, stage));
         } else if (!hasPrefix(known.action, stage, horizonMs)) {
             throw createContradiction(span);
         }
@@ -172,13 +176,19 @@ final class TraceReducer {
 
     private static boolean hasPrefix(Action action, Action.Stage prefix, long horizonMs) {
         if (action instanceof Action.Stage stage) {
-            return stage.children().stream().filter(child -> child.offsetMs() <= horizonMs).toList().equals(prefix.children());
+            return stage.children().stream()
+                    .filter(child -> child.offsetMs() <= horizonMs)
+                    .toList()
+                    .equals(prefix.children());
         }
-        return action instanceof Action.End end && end.tailMs() > horizonMs && prefix.children().isEmpty();
+        return action instanceof Action.End end
+                && end.tailMs() > horizonMs
+                && prefix.children().isEmpty();
     }
 
     private static BrokenPromiseException createContradiction(TraceNode span) {
-        return new BrokenPromiseException("span '" + span.getName() + "' behaved in two ways under the same input and child results");
+        return new BrokenPromiseException(
+                "span '" + span.getName() + "' behaved in two ways under the same input and child results");
     }
 
     /** Returns the key of the state that the alternative leads to. */
@@ -192,7 +202,8 @@ final class TraceReducer {
                 fragment.addActions(message);
             }
             fragment.addAlternatives(sourceKey).addAlternatives(guard).addAlternatives(message.getKey());
-        } else if (!expected.equals(action) && !(action instanceof Action.Prefix prefix && expected.equals(prefix.stage()))) {
+        } else if (!expected.equals(action)
+                && !(action instanceof Action.Prefix prefix && expected.equals(prefix.stage()))) {
             throw createContradiction(span);
         }
         return key;

@@ -52,7 +52,9 @@ final class BranchAndBound {
         parts = job.getBranchesList();
         ordinals = new int[job.getSize() + 1];
         claimedCounts = new int[job.getSize()];
-        workLimit = workspace.usesBounds || job.getDerivesAllSets() ? workspace.getWorkCount() + job.getWorkLimit() : Long.MAX_VALUE;
+        workLimit = workspace.usesBounds || job.getDerivesAllSets()
+                ? workspace.getWorkCount() + job.getWorkLimit()
+                : Long.MAX_VALUE;
     }
 
     /** Searches the job's part of the tree, and returns false if it stopped at the job's work limit. */
@@ -203,9 +205,9 @@ final class BranchAndBound {
                 .forEach(classIndex -> reached.addAll(
                         workspace.listReachedFaults(workspace.deriveRun(classIndex), workspace.sites.getRoot())));
         if (workspace.countCrashes(scenario.getInjectedFaults()) >= workspace.options.maxCrashes()) {
- reached.removeIf(workspace::isCrash);
- }
- return visitBranches(new IntArrayList(reached), classes, budget);
+            reached.removeIf(workspace::isCrash);
+        }
+        return visitBranches(new IntArrayList(reached), classes, budget);
     }
 
     private boolean visitBranches(IntList faults, BitSet classes, int budget) {

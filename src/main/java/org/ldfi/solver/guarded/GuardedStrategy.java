@@ -11,7 +11,6 @@ import java.util.Set;
 import org.ldfi.lineage.graph.BrokenPromiseException;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
-import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
@@ -177,7 +176,8 @@ public final class GuardedStrategy implements Strategy {
         publishedRound = lastRound;
         publishedClassCount = getRequestClasses().size();
         roundRunCount = 0;
-        gatheredSize = planner.shouldPack() && !options.filter().hasMidRunCrash() ? options.maxFaults() : enumeratedSize + 1;
+        gatheredSize =
+                planner.shouldPack() && !options.filter().hasMidRunCrash() ? options.maxFaults() : enumeratedSize + 1;
         if (determinedSize < gatheredSize) {
             openBatch(JobKind.GATHER, gatheredSize);
         }

@@ -72,7 +72,9 @@ final class JobSolver {
     }
 
     private double estimateExhaustiveWork(Workspace workspace) {
-        return WORK_PER_SET * workspace.domain.classes().size() * workspace.estimateSupersetCount(workspace.deriveRun(0), job.getSize());
+        return WORK_PER_SET
+                * workspace.domain.classes().size()
+                * workspace.estimateSupersetCount(workspace.deriveRun(0), job.getSize());
     }
 
     private boolean searchWorkspace(Workspace workspace) {
@@ -101,7 +103,9 @@ final class JobSolver {
     /** Returns the keys of the rules whose searches are unfinished. */
     private LongList findWitnesses(Workspace workspace, CandidateSet candidates) {
         if (!workspace.usesBounds) {
-            if (job.getDerivesAllSets() && job.getRuleKeysCount() == 0 && estimateExhaustiveWork(workspace) > MIN_WORK_TO_PLAN) {
+            if (job.getDerivesAllSets()
+                    && job.getRuleKeysCount() == 0
+                    && estimateExhaustiveWork(workspace) > MIN_WORK_TO_PLAN) {
                 // The bounds still propose the witnesses that need no crash in mid-run, for far less than one pass.
                 WitnessPlanner.planWitnesses(workspace, job, candidates);
             }

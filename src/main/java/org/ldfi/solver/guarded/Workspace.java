@@ -156,7 +156,10 @@ final class Workspace {
     }
 
     boolean isCrash(int fault) {
-        return fault < 0 ? SiteTree.isMidRunCrash(fault) : graph.getVariables().get(fault) instanceof Fault value && value.kind().isCrash();
+        return fault < 0
+                ? SiteTree.isMidRunCrash(fault)
+                : graph.getVariables().get(fault) instanceof Fault value
+                        && value.kind().isCrash();
     }
 
     int countCrashes(IntList faults) {
@@ -204,10 +207,14 @@ final class Workspace {
                 faults.addAll(IntList.of(rpc.blockingFaults));
                 faults.add(inner.getFault(Site.REQUEST));
                 faults.add(inner.getFault(Site.RESPONSE));
-                if (inner.isUndecided(Site.CRASH_AT_END) && step.run().steps.length > 0 && step.run().steps[0].run().isEnded()) {
+                if (inner.isUndecided(Site.CRASH_AT_END)
+                        && step.run().steps.length > 0
+                        && step.run().steps[0].run().isEnded()) {
                     faults.add(inner.getFault(Site.CRASH_AT_END));
                 }
-            } else if (step.child() instanceof Child.Internal internal && internal.stepNameId >= 0 && top.contains(site)) {
+            } else if (step.child() instanceof Child.Internal internal
+                    && internal.stepNameId >= 0
+                    && top.contains(site)) {
                 faults.add(sites.getChild(site, internal.stepNameId).getFault(Site.CRASH_AT_START));
             }
             collectFaults(step.run(), inner, top, faults);

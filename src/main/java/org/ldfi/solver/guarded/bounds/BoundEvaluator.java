@@ -1,12 +1,10 @@
 package org.ldfi.solver.guarded.bounds;
 
-import org.ldfi.model.SpanKind;
-import org.ldfi.lineage.graph.RaceTally;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -14,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Action;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Keys;
+import org.ldfi.lineage.graph.RaceTally;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.RuleCache;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.State;
+import org.ldfi.model.SpanKind;
 
 /**
  * Computes, bottom-up, bounds that cover every run of a rule under the scenario's injected faults plus at most
@@ -138,8 +138,8 @@ public final class BoundEvaluator {
                 if (state.action instanceof Action.SelectByContext) {
                     enterState(Keys.getStateKey(state.key, context), state.getSuccessor(context), prefix);
                 } else if (state.action instanceof Action.Race race) {
- visitRace(state, race.kind());
- } else if (state.isTimed()) {
+                    visitRace(state, race.kind());
+                } else if (state.isTimed()) {
                     visitTimedStage(state, prefix);
                 } else {
                     visitStage(state, prefix);
@@ -221,7 +221,11 @@ public final class BoundEvaluator {
                 } else {
                     terms = boundChild(state.children[0], site, state.extendContext(context), budget);
                 }
-                bounds.addBranch(branch, Arrays.stream(terms).map(term -> term.pad(term.tag, branch.offsetMs(), 0)).toArray(Bound[]::new));
+                bounds.addBranch(
+                        branch,
+                        Arrays.stream(terms)
+                                .map(term -> term.pad(term.tag, branch.offsetMs(), 0))
+                                .toArray(Bound[]::new));
             }
             bounds.addOutcomes(outcomes);
         }

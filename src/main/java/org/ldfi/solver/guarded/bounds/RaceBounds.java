@@ -37,7 +37,8 @@ final class RaceBounds {
         private static final long FIELD_MASK = (1L << FIELD_BITS) - 1;
 
         static Tally ofTag(long tag) {
-            return new Tally((int) (tag & FIELD_MASK), (int) (tag >> FIELD_BITS & FIELD_MASK), (int) (tag >> 2 * FIELD_BITS));
+            return new Tally(
+                    (int) (tag & FIELD_MASK), (int) (tag >> FIELD_BITS & FIELD_MASK), (int) (tag >> 2 * FIELD_BITS));
         }
 
         long toTag() {
@@ -144,7 +145,9 @@ final class RaceBounds {
     /** Adds the runs with too few successes, in which every branch starts. */
     private void addUndecided(BoundSet outcomes) {
         String failureResult = kind.failureResult();
-        Bound[] joined = {Bound.create(new Tally(0, 0, failureResult == null ? 0 : results.getId(failureResult)).toTag(), 0, null)};
+        Bound[] joined = {
+            Bound.create(new Tally(0, 0, failureResult == null ? 0 : results.getId(failureResult)).toTag(), 0, null)
+        };
         for (Branch branch : branches) {
             BoundSet next = createSet(joined, branch);
             boolean isSource = RaceTally.isFailureSource(kind, branch.declaration());
@@ -164,7 +167,10 @@ final class RaceBounds {
         }
         for (Bound bound : joined) {
             Tally tally = Tally.ofTag(bound.tag);
-            outcomes.add(tally.earlierCount() > 0 ? bound.copy(Bound.UNKNOWN, 0, LATEST_HYPOTHESIS_MS) : bound.copy(tally.result(), bound.minMs, bound.maxMs));
+            outcomes.add(
+                    tally.earlierCount() > 0
+                            ? bound.copy(Bound.UNKNOWN, 0, LATEST_HYPOTHESIS_MS)
+                            : bound.copy(tally.result(), bound.minMs, bound.maxMs));
         }
     }
 
