@@ -16,6 +16,7 @@ honest target. So that is a failure too, and half of the cases run without an au
 | method | found |
 | --- | --- |
 | the first 4,600 seeded cases | no missed set; 4 needless fall-backs on opaque spans; about 0.3% of cases on which the bounds ran for more than 15 seconds; a predicted violation that was really missing evidence (cause-grouping.md) |
+| 9,000 later cases | one answer that listed sets twice (seed 10178), and one more needless fall-back (13364) |
 | reading the code, then writing a mesh for the doubt | one wrong answer: a run that lost its attribute test stood for its whole request class |
 | `MutationCheck` | a gap in the cases: 900 hostile meshes did not detect a bound that covers the runs of other crashes |
 | 1,500 cases with ten kinds of lie | no answer that contradicted a run, or differed from the oracle after a lie was seen |

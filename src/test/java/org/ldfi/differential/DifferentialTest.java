@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.target.meshfile.MeshFile;
@@ -35,6 +36,12 @@ class DifferentialTest {
                 .parallel()
                 .forEach(seed ->
                         DifferentialCase.generateExtendedCase(seed).checkAndDescribe(DifferentialCase::checkCase));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2267, 3912, 10178, 13364})
+    void searchEqualsTheOracleOnCasesThatOnceFailed(long seed) {
+        DifferentialCase.generateCase(seed).checkAndDescribe(DifferentialCase::checkCase);
     }
 
     /** A fault on the disk fails the export for one device only, and the span of that test is lost with the export. */
