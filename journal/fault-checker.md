@@ -1,0 +1,44 @@
+# The black-box fault checker
+
+## Problem
+
+The simulation checks the state machine and the scheduler, but not Ratis, gRPC, disks or the client. The five promises had to be
+checked on real processes by code that shares no assumption with the implementation, on a machine whose load average was often over
+150 on 32 cores. The harness and the judge were written from the requirements and the manual; the source was read only afterwards, for
+the planted bugs.
+
+## Decisions
+
+**Seeing a lost result.** The obvious check, "every acknowledged result is in the export", cannot see a loss: the search runs the lost
+experiment again, and the export is complete. None of the three plants that lose results failed it. What shows a loss is a task that
+is acknowledged as `counted` twice (8, 96 and further violations on those plants), or a status with fewer experiments than had been
+acknowledged, which needs a read between the loss and the repetition and caught only the old-disk plant.
+
+**Promise 5 without tight timeouts.** "No status shows a new verdict during a fault" is wrong, because a verdict from before the fault
+may be read during it, and a client call took up to 17 s under load. The judge instead brackets each barrier between events that must
+precede it and the first read that shows the verdict. A probe campaign that is submitted after the fault began gives a bracket with no
+timing assumption. The cost is that a verdict which is first seen after the fault has ended is never blamed.
+
+**Power loss on one machine.** SIGKILL keeps the page cache, so it cannot test a sync. Each coordinator has an ext4 file system on a
+loop device, and `EXT4_IOC_SHUTDOWN` without a log flush drops the unsynced writes. The same file system gives the full disk. Ratis's
+own unsafe flush syncs in the background at once, a window of about one sync; the plant therefore delays the syncs by a second. The
+narrow window was not tried as a plant. The real system met it on separate machines, in 16 power losses of all five coordinators with
+disks capped at 150 operations a second. Freezing the backing file system would widen the window locally, but a killed harness would
+leave processes blocked in the kernel, so it was not built.
+
+**Isolation.** A run enters private mount, network and pid namespaces, so parallel runs share addresses and need no clean-up code.
+Two surprises: JVMs in different pid namespaces collide in `/tmp/hsperfdata_root`, and a `git pull` that replaced the working directory
+made every new JVM fail. The run now has its own tmpfs there, and works in its own directory with a copy of the jar.
+
+**Clock skew.** Checks that compare a worker's times with a client's skip the workers whose clocks were skewed. The checks by identity
+still cover them.
+
+## What it found
+
+| finding | how |
+| --- | --- |
+| After a 65 s pause, the old leader never appended again, and the cluster stayed degraded. Two appends ran at once in Ratis, and its chain of composed appends kept that failure for ever. | Seed 2, five coordinators: no recovery in 3 minutes. Composed appends are now off. |
+| When the leader's disk filled, `ldfi wait` exited with code 4: the closed Raft log's exception was passed on as an internal error. | Seed 2, five coordinators: the exit code check. |
+| A gap in the judge: the first form of the empty-queue plant gave `no-bug` to campaigns that could then not be exported, and only exports were compared with the expected files. | The judge now checks the verdicts in `status` too. |
+
+No run of the real system showed a lost or doubly counted result, a wrong answer or a verdict while degraded.
