@@ -11,7 +11,7 @@ the planted bugs.
 
 **Seeing a lost result.** The obvious check, "every acknowledged result is in the export", cannot see a loss: the search runs the lost
 experiment again, and the export is complete. None of the three plants that lose results failed it. What shows a loss is a task that
-is acknowledged as `counted` twice (8, 96 and further violations on those plants), or a status with fewer experiments than had been
+is acknowledged as `counted` twice (8, 96 and 745 violations on those plants), or a status with fewer experiments than had been
 acknowledged, which needs a read between the loss and the repetition and caught only the old-disk plant.
 
 **Promise 5 without tight timeouts.** "No status shows a new verdict during a fault" is wrong, because a verdict from before the fault
