@@ -193,6 +193,7 @@ public final class Replica implements Closeable {
                 .toList();
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // thenCompose consumes the nested future.
     CompletableFuture<Void> append(ByteString entry) {
         CompletableFuture<RaftClientReply> reply;
         try {
