@@ -16,7 +16,10 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
     private static final long MIN_WORKER_HEAP_MIB = 128;
     private static final long MIN_HEAP_PER_SLOT_MIB = 16;
     private static final long MAX_HEAP_PER_SLOT_MIB = 4096;
-    private static final long YOUNG_GENERATION_MIB = 48;
+    private static final long YOUNG_GENERATION_MIB = 64;
+
+    /** Each growth of the old generation costs a full collection. Pages take memory only once they are used. */
+    private static final long INITIAL_OLD_GENERATION_MIB = 192;
 
     /** The nodes' share of the machine's memory, and the coordinators' share of that. */
     private static final double MEMORY_FRACTION = 0.85;
@@ -75,9 +78,11 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
         long youngMib = Math.min(YOUNG_GENERATION_MIB * workerSlots, workerHeapMib / 3);
         return List.of(
                 "-Xmx" + workerHeapMib + "m",
-                "-Xms" + 2 * youngMib + "m",
+                "-Xms" + Math.min(workerHeapMib, youngMib + INITIAL_OLD_GENERATION_MIB) + "m",
                 "-Xmn" + youngMib + "m",
-                "-XX:+UseSerialGC",
+                "-XX:MinHeapFreeRatio=20",
+                // A collection stops every slot, so it gets as many threads.
+                workerSlots == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
                 // Sizes the compiler and I/O thread pools for the worker's share of the machine.
                 "-XX:ActiveProcessorCount="
                         + Math.min(workerSlots + 1, Runtime.getRuntime().availableProcessors()),

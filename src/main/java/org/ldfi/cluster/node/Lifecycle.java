@@ -1,10 +1,8 @@
 package org.ldfi.cluster.node;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,6 +15,7 @@ import org.ldfi.cluster.proto.RecoverRequest;
 import org.ldfi.cluster.raft.Blockers;
 import org.ldfi.cluster.raft.Member;
 import org.ldfi.cluster.raft.Rejoin;
+import org.ldfi.model.InputException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,12 +82,12 @@ final class Lifecycle {
                 if (epoch.isPresent()) {
                     runActive(epoch.get(), stop);
                 }
-            } catch (IOException | UncheckedIOException | CompletionException e) {
+            } catch (InputException e) {
+                throw e;
+            } catch (IOException | RuntimeException e) {
                 LOGGER.error("leaving Raft until the disk has been checked again", e);
                 inactiveState = identity.toBuilder()
-                        .setBlocker(Blockers.create(
-                                "it stopped after " + Futures.unwrapFailure(e),
-                                "see its log; it tries again by itself"))
+                        .setBlocker(Blockers.forFailure(Futures.unwrapFailure(e)))
                         .build();
             }
         } while (!stop.await(RESTART_DELAY_MS, TimeUnit.MILLISECONDS));

@@ -20,6 +20,10 @@ public final class Blockers {
                         + " or check its network and certificates; if its machine is lost, run 'ldfi cluster replace'");
     }
 
+    public static Blocker forFailure(Throwable failure) {
+        return create("it stopped after " + failure, "see its log; it tries again by itself");
+    }
+
     static Blocker forCatchingUp(String name) {
         return create(name + " is catching up with the leader", "wait");
     }

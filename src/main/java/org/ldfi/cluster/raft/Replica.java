@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -110,8 +109,23 @@ public final class Replica implements Closeable {
         server.start();
     }
 
-    /** Any thread may call this once {@link #start} has loaded the log. */
+    /** Any thread may call this once {@link #start} has loaded the log. A failed replica reports no log. */
     public NodeState getState() {
+        try {
+            if (!failure.isDone()) {
+                return readState();
+            }
+        } catch (IllegalStateException e) {
+            // Ratis closes its log after a write error, and every accessor throws from then on.
+            failure.complete(e);
+        }
+        return identity.toBuilder()
+                .setPhase(Phase.PHASE_STARTING)
+                .setBlocker(Blockers.forFailure(failure.join()))
+                .build();
+    }
+
+    private NodeState readState() {
         RaftLog raftLog = division.getRaftLog();
         long leaderTerm = stateMachine.getLeaderTerm();
         LogPosition lastEntry = LogPositions.selectLater(
@@ -126,9 +140,6 @@ public final class Replica implements Closeable {
         monitors.stream()
                 .filter(monitor -> monitor.getState().isEmpty())
                 .forEach(monitor -> state.addUnreachablePeers(monitor.getName()));
-        if (failure.isDone()) {
-            state.setPhase(Phase.PHASE_STARTING);
-        }
         return state.build();
     }
 
@@ -195,13 +206,9 @@ public final class Replica implements Closeable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // thenCompose consumes the nested future.
     CompletableFuture<Void> append(ByteString entry) {
-        CompletableFuture<RaftClientReply> reply;
-        try {
-            // Ratis blocks the caller until the entry is in its queue.
-            reply = CompletableFuture.supplyAsync(() -> submit(entry), appender).thenCompose(future -> future);
-        } catch (RejectedExecutionException e) {
-            return CompletableFuture.failedFuture(new NotLeaderException());
-        }
+        // Ratis blocks the caller until the entry is in its queue. After close, the executor fails the future.
+        CompletableFuture<RaftClientReply> reply =
+                CompletableFuture.completedFuture(entry).thenComposeAsync(this::submit, appender);
         return reply.handle((value, error) -> {
             if (error != null) {
                 throw new UnavailableException("cannot append: " + Futures.unwrapFailure(error), error);

@@ -9,6 +9,7 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +94,9 @@ public final class Rpc {
         Status status;
         if (cause instanceof InputException) {
             status = Status.INVALID_ARGUMENT;
-        } else if (cause instanceof UnavailableException || cause instanceof CancellationException) {
+        } else if (cause instanceof UnavailableException
+                || cause instanceof CancellationException
+                || cause instanceof UncheckedIOException) {
             status = Status.UNAVAILABLE;
         } else {
             // gRPC itself reports some connection failures as INTERNAL or UNKNOWN, so callers repeat those.
