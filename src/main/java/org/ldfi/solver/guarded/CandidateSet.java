@@ -60,6 +60,9 @@ final class CandidateSet {
 
     /** Returns whether the injected faults, which reach {@code hypotheses}, are worth a run. */
     boolean isWorthRunning(int classIndex, List<Derivation.Hypothesis> hypotheses) {
+        if (workspace.incompleteRuns.isIncompletePack(classIndex, workspace.scenario.getInjectedFaults())) {
+            return false;
+        }
         boolean mayLoseEvidence = hypotheses.stream()
                 .anyMatch(hypothesis -> workspace.incompleteRuns.getWitnessQuota(hypothesis.key()) > 1);
         // A superset of a failing set costs nothing in a pack. Alone, it is worth a run once the search for a better

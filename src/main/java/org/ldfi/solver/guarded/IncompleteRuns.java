@@ -36,6 +36,7 @@ final class IncompleteRuns {
     record Key(int classIndex, IntSet faults) {}
 
     private final Map<Key, IncompleteRun> failingRuns = new LinkedHashMap<>();
+    private final Set<Key> incompletePacks = new HashSet<>();
     private final Map<Key, BitSet> uncoveredRequests = new HashMap<>();
     private final Map<Key, Integer> runCounts = new HashMap<>();
     private final Long2IntOpenHashMap failureCounts = new Long2IntOpenHashMap();
@@ -64,6 +65,8 @@ final class IncompleteRuns {
             }
             if (isCandidate) {
                 addCandidateRun(workspace, new Key(classIndex, new IntOpenHashSet(faults)), run);
+            } else if (faults.size() == faultSet.size()) {
+                incompletePacks.add(new Key(classIndex, new IntOpenHashSet(faults)));
             }
             workspace.scenario.replaceInjected(IntList.of());
         }
@@ -72,6 +75,11 @@ final class IncompleteRuns {
     /** Returns the sets that fail for a whole class, each with one of its runs. */
     Map<Key, IncompleteRun> getRuns() {
         return failingRuns;
+    }
+
+    /** Returns whether {@code faults} lie outside the campaign's scope and have given incomplete evidence. */
+    boolean isIncompletePack(int classIndex, IntList faults) {
+        return !incompletePacks.isEmpty() && incompletePacks.contains(new Key(classIndex, new IntOpenHashSet(faults)));
     }
 
     boolean contains(int classIndex, IntList faults) {
