@@ -39,6 +39,8 @@ final class FailureGoal implements Goal {
         if (!BranchAndBound.search(workspace, goal, job)) {
             return false;
         }
+        // Once the answer holds a set, the work limit must not start the search again.
+        workspace.scenario.getMeter().setLimit(Long.MAX_VALUE);
         goal.addDerivedSets(answer);
         if (job.getBranchesList().stream().allMatch(part -> part.getIndex() == 0)) {
             workspace.incompleteRuns.getRuns().forEach((key, run) -> goal.addIncompleteRun(key, run, answer));

@@ -125,7 +125,13 @@ final class Workspace {
     /** Derives the run with a guess at each hypothesis, to learn which hypotheses it would probably reach. */
     Derivation predictRun(int classIndex) {
         scenario.setAttributes(List.of(attributesByClass.get(classIndex)));
-        return predictor.deriveRun();
+        Derivation predicted = predictor.deriveRun();
+        if (predicted.undetermined && graph.hasOpaqueRule()) {
+            // A guess in an opaque span can support itself through a counter, although the real run needs none.
+            Derivation derived = deriver.deriveRun();
+            return derived.undetermined ? predicted : derived;
+        }
+        return predicted;
     }
 
     Status getStatus(int classIndex, Derivation run) {
