@@ -10,13 +10,11 @@ import org.ldfi.solver.guarded.proto.JobKind;
 
 /** Collects witnesses for all of a job's rules in one search that uses no bounds. */
 final class AnyHypothesisGoal implements Goal {
-    private final Workspace workspace;
     private final Predicate<Rule> isOwned;
     private final CandidateSet candidates;
     private final boolean stopsAtFirst;
 
-    AnyHypothesisGoal(Workspace workspace, Job job, CandidateSet candidates) {
-        this.workspace = workspace;
+    AnyHypothesisGoal(Job job, CandidateSet candidates) {
         this.candidates = candidates;
         isOwned = rule -> job.getDerivesAllSets() || Parts.containsRule(job, rule);
         stopsAtFirst = job.getKind() == JobKind.PROVE;

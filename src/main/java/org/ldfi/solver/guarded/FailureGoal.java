@@ -5,13 +5,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.DerivedTrace;
 import org.ldfi.lineage.graph.ResultTable;
-import org.ldfi.lineage.graph.proto.IncompleteRun;
 import org.ldfi.model.Cause;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.guarded.bounds.Bound;
@@ -43,7 +43,7 @@ final class FailureGoal implements Goal {
         workspace.scenario.getMeter().setLimit(Long.MAX_VALUE);
         goal.addDerivedSets(answer);
         if (job.getBranchesList().stream().allMatch(part -> part.getIndex() == 0)) {
-            workspace.incompleteRuns.getRuns().forEach((key, run) -> goal.addIncompleteRun(key, run, answer));
+            workspace.incompleteRuns.getRuns().forEach((key, runs) -> goal.addIncompleteRuns(key, runs, answer));
         }
         return true;
     }
@@ -91,7 +91,7 @@ final class FailureGoal implements Goal {
         classesBySet.forEach((set, classes) -> {
             FailingGroup.Builder group = groups.computeIfAbsent(
                     new GroupKey(set.cause(), classes),
-                    absent -> addGroup(classes, answer)
+                    absent -> addGroup(listRequests(classes), answer)
                             .setService(set.cause().service())
                             .setSubject(set.cause().subject())
                             .setMechanism(set.cause().mechanism()));
@@ -99,22 +99,24 @@ final class FailureGoal implements Goal {
         });
     }
 
-    private void addIncompleteRun(IncompleteRuns.Key key, IncompleteRun run, AnswerBuilder answer) {
+    private void addIncompleteRuns(IncompleteRuns.Key key, List<IncompleteRuns.Coverage> runs, AnswerBuilder answer) {
         IntList faults = new IntArrayList(key.faults());
         workspace.scenario.replaceInjected(faults);
         if (isMinimal(key.classIndex())) {
-            BitSet classes = new BitSet();
-            classes.set(key.classIndex());
-            addGroup(classes, answer)
-                    .setIncompleteRequestIndex(run.getRequestIndex())
+            runs.forEach(coverage -> addGroup(coverage.requests(), answer)
+                    .setIncompleteRequestIndex(coverage.run().getRequestIndex())
                     .setSetCount(1)
-                    .addAllFaults(answer.encodeFaults(workspace, faults));
+                    .addAllFaults(answer.encodeFaults(workspace, faults)));
         }
     }
 
-    private FailingGroup.Builder addGroup(BitSet classes, AnswerBuilder answer) {
+    private BitSet listRequests(BitSet classes) {
         BitSet requests = new BitSet();
         classes.stream().mapToObj(workspace.domain.classes()::get).forEach(requests::or);
+        return requests;
+    }
+
+    private FailingGroup.Builder addGroup(BitSet requests, AnswerBuilder answer) {
         return answer.message
                 .addFailingGroupsBuilder()
                 .setSeed(workspace.domain.seed())

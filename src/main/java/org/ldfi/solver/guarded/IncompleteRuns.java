@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,10 +36,13 @@ final class IncompleteRuns {
     /** A fault set in the campaign's scope, for one class. */
     record Key(int classIndex, IntSet faults) {}
 
-    private final Map<Key, IncompleteRun> failingRuns = new LinkedHashMap<>();
+    /** The requests for which a run shows that its set fails. */
+    record Coverage(IncompleteRun run, BitSet requests) {}
+
+    private final Map<Key, List<Coverage>> coverages = new HashMap<>();
+    private final Map<Key, List<Coverage>> failingRuns = new LinkedHashMap<>();
     private final Set<Key> incompletePacks = new HashSet<>();
     private final Map<Key, BitSet> uncoveredRequests = new HashMap<>();
-    private final Map<Key, Integer> runCounts = new HashMap<>();
     private final Long2IntOpenHashMap failureCounts = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap packLimits = new Long2IntOpenHashMap();
 
@@ -72,8 +76,8 @@ final class IncompleteRuns {
         }
     }
 
-    /** Returns the sets that fail for a whole class, each with one of its runs. */
-    Map<Key, IncompleteRun> getRuns() {
+    /** Returns the sets that fail for a whole class, each with runs that cover each request once. */
+    Map<Key, List<Coverage>> getRuns() {
         return failingRuns;
     }
 
@@ -92,7 +96,8 @@ final class IncompleteRuns {
         BitSet uncovered =
                 (BitSet) uncoveredRequests.getOrDefault(key, new BitSet()).clone();
         IntList requests = uncovered.isEmpty() ? IntList.of(workspace.getRequestIndex(classIndex)) : new IntArrayList();
-        while (!uncovered.isEmpty() && requests.size() < 2 * runCounts.getOrDefault(key, 1)) {
+        while (!uncovered.isEmpty()
+                && requests.size() < 2 * coverages.getOrDefault(key, List.of()).size()) {
             requests.add(uncovered.nextSetBit(0));
             uncovered.andNot(workspace.requestGroups.expandRequest(uncovered.nextSetBit(0)));
         }
@@ -112,15 +117,16 @@ final class IncompleteRuns {
     private void addCandidateRun(Workspace workspace, Key key, IncompleteRun run) {
         BitSet uncovered = uncoveredRequests.computeIfAbsent(key, absent ->
                 (BitSet) workspace.domain.classes().get(key.classIndex()).clone());
-        runCounts.merge(key, 1, Integer::sum);
+        BitSet covered = (BitSet) uncovered.clone();
         Derivation derived = workspace.deriveRun(key.classIndex());
-        if (!derived.undetermined || (run.hasLostSpans() && isDerived(run.getLostSpans(), derived))) {
-            uncovered.clear();
-        } else {
-            uncovered.andNot(workspace.requestGroups.expandRequest(run.getRequestIndex()));
+        if (derived.undetermined && !(run.hasLostSpans() && isDerived(run.getLostSpans(), derived))) {
+            covered.and(workspace.requestGroups.expandRequest(run.getRequestIndex()));
         }
+        uncovered.andNot(covered);
+        List<Coverage> runs = coverages.computeIfAbsent(key, absent -> new ArrayList<>());
+        runs.add(new Coverage(run, covered));
         if (uncovered.isEmpty()) {
-            failingRuns.putIfAbsent(key, run);
+            failingRuns.put(key, runs);
         }
     }
 

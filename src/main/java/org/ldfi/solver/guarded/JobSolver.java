@@ -110,7 +110,7 @@ final class JobSolver {
                 WitnessPlanner.planWitnesses(workspace, job, candidates);
             }
             boolean isFinished = !candidates.getCandidates().isEmpty()
-                    || BranchAndBound.search(workspace, new AnyHypothesisGoal(workspace, job, candidates), job);
+                    || BranchAndBound.search(workspace, new AnyHypothesisGoal(job, candidates), job);
             return isFinished ? LongList.of() : LongList.of(workspace.graph.getRoot().key);
         }
         if (job.getRuleKeysCount() == 0) {
