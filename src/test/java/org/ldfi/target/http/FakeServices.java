@@ -69,7 +69,11 @@ final class FakeServices implements AutoCloseable {
 
     /** Returns the factory of the services so far. {@code settings} are more top-level keys. */
     TargetFactory createFactory(String requestOptions, String settings) {
-        String text = "version: 1\nprepare: env > environment\nrequest: {service: entry, method: POST, "
+        return createFactory("POST", requestOptions, settings);
+    }
+
+    TargetFactory createFactory(String method, String requestOptions, String settings) {
+        String text = "version: 1\nprepare: env > environment\nrequest: {service: entry, method: " + method + ", "
                 + requestOptions + "}\n" + services + settings;
         TargetFactory factory = new TargetSpec.HttpServices("test.yaml", text, directory.toString()).createFactory();
         factories.add(factory);

@@ -85,6 +85,21 @@ class HttpTargetIT {
     }
 
     @Test
+    void getRequestIsNotRepeatedWhenTheEntryServiceClosesItsConnection() throws Exception {
+        services.addService("entry", "", call -> {
+            if (services.sendCall(call, "a/x", "", SHORT_TIMEOUT).equals("timeout")) {
+                throw new IllegalStateException("unhandled timeout");
+            }
+            return 200;
+        });
+        services.addService("a", "", call -> 200);
+        String fault = "drop-request:a.post.x@1";
+        Evidence evidence = runExperiment(services.createFactory("GET", "path: /", "repeats: 1"), fault);
+        assertThat(listAttempts(evidence)).containsExactly("a.post.x@1=timeout");
+        assertThat(judgeEvidence(evidence, fault)).isEqualTo(Outcome.VIOLATION);
+    }
+
+    @Test
     void retriesAreNumberedAndGeneratedIdsAreNotPartOfNames() throws Exception {
         AtomicInteger orderNumber = new AtomicInteger();
         services.addService("entry", "", call -> {

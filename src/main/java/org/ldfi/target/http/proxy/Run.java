@@ -33,6 +33,7 @@ public final class Run {
     private long lastEventNanos = System.nanoTime();
     private long lastFailureNanos = Long.MIN_VALUE;
     private boolean isLikelyUntracedCaller;
+    private boolean hasClientRequest;
     private boolean isEnded;
     private boolean isAborted = true;
 
@@ -107,6 +108,11 @@ public final class Run {
         return isAborted;
     }
 
+    /** The JDK's client silently repeats a GET or HEAD whose connection closes before the response begins. */
+    synchronized boolean isRepeatedClientRequest(String parentId) {
+        return hasClientRequest && parentId.equals(clientSpanId);
+    }
+
     /** Returns the new attempt, or null if {@code parentId} is no attempt of this run or the run is too large. */
     synchronized @Nullable Attempt beginAttempt(
             String parentId, String callName, String instance, Runnable callerCloser) {
@@ -121,6 +127,7 @@ public final class Run {
             attempt = new Attempt(this, position, chooseInjection(position), callerCloser, new ArrayList<>());
             parent.children.add(attempt);
         } else if (parentId.equals(clientSpanId)) {
+            hasClientRequest = true;
             Attempt.Position position = new Attempt.Position(callName, callName, "", instance);
             attempt = new Attempt(this, position, Injection.NONE, callerCloser, rootChildren);
         } else {

@@ -30,7 +30,7 @@ public final class RunRegistry {
         /** Forward it unchanged. */
         record PassThrough() implements Decision {}
 
-        /** Reset the connection: the request belongs to a run that has ended, and must not change any state. */
+        /** Reset the connection: the request repeats the client's or follows its run's end, and must change no state. */
         record Reject() implements Decision {}
 
         record Inject(Attempt attempt) implements Decision {}
@@ -72,6 +72,9 @@ public final class RunRegistry {
         TraceState state = context == null ? null : otherTraces.get(context.traceId());
         if (context != null && run != null) {
             synchronized (run) {
+                if (run.isRepeatedClientRequest(context.attemptId())) {
+                    return new Decision.Reject();
+                }
                 if (!run.isEnded()) {
                     String callName = service.formatCallName(request) + nameSuffix;
                     Attempt attempt = run.beginAttempt(context.attemptId(), callName, route.instance(), callerCloser);

@@ -27,6 +27,8 @@ record TraceContext(String traceId, String attemptId, String flags, List<String>
 
     private static final String MEMBER_PREFIX = "ldfi=";
     private static final int MAX_MEMBER_COUNT = 32;
+    /** The flags {@code sampled} and {@code random-trace-id}. All others must be 0 on an outgoing request. */
+    private static final int KNOWN_FLAGS = 0x03;
 
     /** Version ff and all-zero ids are invalid. Only versions after 00 may append fields. */
     private static final Pattern TRACEPARENT_FORMAT = Pattern.compile(
@@ -52,7 +54,8 @@ record TraceContext(String traceId, String attemptId, String flags, List<String>
         List<String> otherMembers = members.stream()
                 .filter(member -> !member.startsWith(MEMBER_PREFIX))
                 .toList();
-        return new TraceContext(matcher.group(1), attemptId, matcher.group(3), otherMembers);
+        String flags = HexFormat.of().toHexDigits((byte) (HexFormat.fromHexDigits(matcher.group(3)) & KNOWN_FLAGS));
+        return new TraceContext(matcher.group(1), attemptId, flags, otherMembers);
     }
 
     /** Returns 16 random hexadecimal digits, not all zero. */

@@ -45,6 +45,13 @@ class TraceContextTest {
     }
 
     @Test
+    void childOfALaterVersionHasVersionZeroAndNoUnknownFlag() {
+        HttpHeaders headers = new DefaultHttpHeaders().add("traceparent", "cc-" + TRACE_ID + "-" + PARENT_ID + "-ff-x");
+        TraceContext.parse(headers).writeChild(headers, "00000000000000aa");
+        assertThat(headers.get("traceparent")).isEqualTo("00-" + TRACE_ID + "-00000000000000aa-03");
+    }
+
+    @Test
     void childHasANewParentIdAndItsMemberComesFirstAmongAtMost32() {
         String others =
                 IntStream.range(0, 32).mapToObj(index -> "v" + index + "=x").collect(Collectors.joining(","));
