@@ -3,6 +3,7 @@ package org.ldfi.target.external;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Utf16;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -22,7 +23,15 @@ final class JsonValues {
 
     static String readString(JsonParser json, String field) throws MalformedAnswerException {
         expectToken(json, JsonToken.VALUE_STRING, field, "a string");
-        return json.getString();
+        return getValidString(json, field);
+    }
+
+    private static String getValidString(JsonParser json, String field) throws MalformedAnswerException {
+        String value = json.getString();
+        if (Utf16.hasUnpairedSurrogate(value)) {
+            throw new MalformedAnswerException("'" + field + "' holds an unpaired UTF-16 surrogate");
+        }
+        return value;
     }
 
     static boolean readBoolean(JsonParser json, String field) throws MalformedAnswerException {
@@ -37,7 +46,7 @@ final class JsonValues {
         List<String> values = new ArrayList<>();
         while (json.nextToken() != JsonToken.END_ARRAY) {
             expectToken(json, JsonToken.VALUE_STRING, field, "an array of strings");
-            values.add(json.getString());
+            values.add(getValidString(json, field));
         }
         return List.copyOf(values);
     }

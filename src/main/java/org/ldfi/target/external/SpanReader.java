@@ -55,8 +55,8 @@ final class SpanReader {
 
     private void readField(JsonParser json, String field) throws MalformedAnswerException {
         switch (field) {
-            case "id" -> id = readLong(json, field);
-            case "parent" -> parent = readLong(json, field);
+            case "id" -> id = readSpanId(json, field);
+            case "parent" -> parent = readSpanId(json, field);
             case "kind" -> kind = readString(json, field);
             case "name" -> name = readString(json, field);
             case "start_ms" -> startMs = readLong(json, field);
@@ -80,6 +80,15 @@ final class SpanReader {
             case "failure_result" -> failureResult = readString(json, field);
             default -> json.skipChildren();
         }
+    }
+
+    /** A root whose id is {@link Span#NO_PARENT} would be its own child. */
+    private static long readSpanId(JsonParser json, String field) throws MalformedAnswerException {
+        long value = readLong(json, field);
+        if (value == Span.NO_PARENT) {
+            throw new MalformedAnswerException("'" + field + "' must be greater than " + Span.NO_PARENT);
+        }
+        return value;
     }
 
     private static List<SpanKind.Race.Branch> readBranches(JsonParser json) throws MalformedAnswerException {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
+import org.ldfi.model.Utf16;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.events.AliasEvent;
 import org.snakeyaml.engine.v2.events.Event;
@@ -101,6 +102,9 @@ public final class YamlTreeBuilder {
         int line = event.getStartMark().map(Mark::getLine).orElse(0) + firstLine;
         String text = event instanceof ScalarEvent scalar ? scalar.getValue() : "";
         YamlNode leaf = new YamlNode(sourceName, line, label, text, null, null, 1, 0);
+        if (Utf16.hasUnpairedSurrogate(text)) {
+            throw leaf.createError(label + " holds an escape for an unpaired UTF-16 surrogate");
+        }
         if (event instanceof AliasEvent alias) {
             YamlNode anchored = anchors.get(alias.getAlias().getValue());
             if (anchored == null) {

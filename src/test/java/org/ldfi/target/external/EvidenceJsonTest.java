@@ -81,6 +81,18 @@ class EvidenceJsonTest {
     }
 
     @Test
+    void unpairedSurrogateIsRejected() {
+        assertThatThrownBy(() -> EvidenceReader.parseAnswer("{\"spans\": [{\"name\": \"a\\udc80\"}]}"))
+                .hasMessageContaining("'name' holds an unpaired UTF-16 surrogate");
+    }
+
+    @Test
+    void spanIdThatStandsForNoParentIsRejected() {
+        assertThatThrownBy(() -> EvidenceReader.parseAnswer("{\"spans\": [{\"id\": " + Span.NO_PARENT + "}]}"))
+                .hasMessageContaining("'id' must be greater than");
+    }
+
+    @Test
     void everyTruncationAndTrailingTextIsRejected() {
         String json = EvidenceWriter.toJson(1, generateEvidence(new Random(1)));
         for (int length = 0; length < json.length(); length++) {

@@ -16,6 +16,14 @@ import org.ldfi.model.Request;
 
 class RequestsFileTest {
     @Test
+    void escapedSurrogatesMustBePaired() {
+        assertThat(RequestsFile.parse("{\"a\": \"\\ud83d\\ude00\"}", "r").get(0).attributes())
+                .containsEntry("a", Character.toString(0x1F600));
+        assertThatThrownBy(() -> RequestsFile.parse("{\"a\": \"\\ud83d\"}", "r"))
+                .hasMessageContaining("r:1: 'a' holds an escape for an unpaired");
+    }
+
+    @Test
     void valuesAreStringsAsWritten(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("r.jsonl"), "\uFEFF{\"a\": 1.50, \"b\": true}\r\n\r\n{}");
 
