@@ -135,7 +135,9 @@ final class SubmissionOptions {
     /** Refuses an empty scope, and announces the cost of a campaign that cannot use lineage. */
     private @Nullable CampaignSize probeTarget(
             TargetSpec spec, TargetFactory factory, SearchOptions options, PrintWriter err) {
-        try {
+        // A target that hangs must not hold the command for its whole experiment timeout.
+        InterruptTimer timer = InterruptTimer.start(campaignOptions.getMaxDurationMs());
+        try (timer) {
             if (!spec.runsCommands() && !options.filter().equals(FaultFilter.DEFAULT)) {
                 CampaignSize.checkHasPoints(factory, options);
             }

@@ -15,6 +15,7 @@ import org.ldfi.model.Outcome;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.StopReason;
 
 /** Campaigns on an external command. */
 @Timeout(300)
@@ -89,6 +90,23 @@ class TargetCommandTest {
         assertThat(finding.kind()).isEqualTo(Outcome.MISSING_EVIDENCE);
         assertThat(finding.faults()).isEqualTo(FaultSet.EMPTY);
         runLdfi("replay", getOutput(), finding.id()).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void maxDurationEndsACampaignWhoseTargetNeverAnswers() {
+        runLdfi(
+                        "run",
+                        "--target-command",
+                        "cat >/dev/null",
+                        "--experiment-timeout",
+                        "1d",
+                        "--max-duration",
+                        "200ms",
+                        "-o",
+                        getOutput())
+                .assertExitCode(ExitCode.INCOMPLETE);
+
+        assertThat(readResult().stopReason()).isEqualTo(StopReason.MAX_DURATION);
     }
 
     @Test
