@@ -131,7 +131,10 @@ class LauncherIT {
                 .assertExitCode(ExitCode.FINDINGS);
 
         assertThat(shell.runCommand("ldfi fault-sets output").out()).isEqualTo(readExpectedSets("example"));
-        assertThat(shell.runCommand("ldfi --version").out()).matches("ldfi \\d+\\.\\d+\\.\\d+\\S*\n");
+        shell.runCommand("mkdir only-java && ln -s \"$(command -v java)\" only-java")
+                .assertExitCode(0);
+        assertThat(shell.runCommand("PATH=$PWD/only-java ./ldfi --version").out())
+                .matches("ldfi \\d+\\.\\d+\\.\\d+\\S*\n");
     }
 
     @Test
