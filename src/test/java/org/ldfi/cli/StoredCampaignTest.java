@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 import static org.ldfi.cli.Examples.readExpectedSets;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.report.store.CampaignDirectory;
 
-/** An output directory of format version 1, which every later release must read. Never regenerate it after a release. */
+/** An output directory of format version 1, which every later release must read. See scripts/write-fixtures. */
 class StoredCampaignTest {
     private static final Path STORED = Path.of("src/test/resources/org/ldfi/cli/campaign-v1");
 
@@ -27,6 +31,34 @@ class StoredCampaignTest {
         assertThat(runLdfi("experiments", STORED).out().lines())
                 .hasSize((int) directory.readResult().experimentCount());
         assertThat(directory.readLineageDeltas()).isNotEmpty();
+    }
+
+    @Test
+    void versionOneLogAloneGivesTheSameResultFiles(@TempDir Path output) throws IOException {
+        Files.createDirectory(output.resolve("state"));
+        for (String name : List.of("campaign.json", "state/log")) {
+            Files.copy(STORED.resolve(name), output.resolve(name));
+        }
+
+        runLdfi("run", Examples.EXAMPLE, "--max-faults", 2, "--output", output).assertExitCode(ExitCode.FINDINGS);
+
+        for (String name : List.of("experiments.jsonl", "failing-sets.jsonl", "lineage.bin")) {
+            assertThat(output.resolve(name)).hasSameBinaryContentAs(STORED.resolve(name));
+        }
+        assertThat(CampaignDirectory.open(output).readResult().startedAt())
+                .isEqualTo(CampaignDirectory.open(STORED).readResult().startedAt());
+    }
+
+    @Test
+    void versionOneLineageAndStoriesStillExplain() {
+        String findingId =
+                CampaignDirectory.open(STORED).readResult().findings().get(0).id();
+
+        assertThat(runLdfi("formula", STORED).assertExitCode(ExitCode.OK).out()).contains("crash:billing.0", "p cnf");
+        assertThat(runLdfi("show", STORED, findingId)
+                        .assertExitCode(ExitCode.OK)
+                        .out())
+                .contains("billing.charge");
     }
 
     @Test

@@ -18,6 +18,8 @@ public final class CampaignDirectory {
     static final String EXPERIMENTS_FILE = "experiments.jsonl";
     static final String FAILING_SETS_FILE = "failing-sets.jsonl";
     static final String LINEAGE_FILE = "lineage.bin";
+    static final List<String> VERIFIED_FILES =
+            List.of(MANIFEST_FILE, EXPERIMENTS_FILE, FAILING_SETS_FILE, LINEAGE_FILE);
 
     private final Path path;
 
@@ -48,11 +50,15 @@ public final class CampaignDirectory {
     }
 
     public CampaignManifest readManifest() {
+        if (hasResult()) {
+            ChecksumFile.verifyFile(path, MANIFEST_FILE);
+        }
         return VersionedJson.readDocument(path.resolve(MANIFEST_FILE), CampaignManifest.class);
     }
 
     public CampaignResult readResult() {
-        return VersionedJson.readDocument(resolveResultFile(RESULT_FILE), CampaignResult.class);
+        checkHasResult();
+        return VersionedJson.readDocument(path.resolve(RESULT_FILE), CampaignResult.class);
     }
 
     /** Returns the finding with {@code id}, or the only one whose id starts with it. */
@@ -73,24 +79,29 @@ public final class CampaignDirectory {
 
     /** Streams every counted experiment. */
     public void forEachExperiment(Consumer<ExperimentRecord> consumer) {
-        VersionedJson.readLines(resolveResultFile(EXPERIMENTS_FILE), ExperimentRecord.class, consumer);
+        VersionedJson.readLines(resolveVerifiedFile(EXPERIMENTS_FILE), ExperimentRecord.class, consumer);
     }
 
     /** Streams the minimal failing sets of all seeds and requests, in the order of their printed lines. */
     public void forEachFailingSet(Consumer<FailingSet> consumer) {
-        FailingSetFile.read(resolveResultFile(FAILING_SETS_FILE), consumer);
+        FailingSetFile.read(resolveVerifiedFile(FAILING_SETS_FILE), consumer);
     }
 
     /** Returns the lineage deltas, in the order in which workers merged them. */
     public List<ByteString> readLineageDeltas() {
-        return LineageFile.read(resolveResultFile(LINEAGE_FILE));
+        return LineageFile.read(resolveVerifiedFile(LINEAGE_FILE));
     }
 
-    private Path resolveResultFile(String name) {
+    private Path resolveVerifiedFile(String name) {
+        checkHasResult();
+        ChecksumFile.verifyFile(path, name);
+        return path.resolve(name);
+    }
+
+    private void checkHasResult() {
         if (!hasResult()) {
             throw new InputException(
                     path + ": the campaign has no " + RESULT_FILE + " yet; repeat its 'ldfi run' command to resume it");
         }
-        return path.resolve(name);
     }
 }

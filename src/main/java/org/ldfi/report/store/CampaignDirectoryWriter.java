@@ -84,6 +84,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         VersionedJson.writeLines(path.resolve(CampaignDirectory.EXPERIMENTS_FILE), experiments);
         FailingSetFile.write(path.resolve(CampaignDirectory.FAILING_SETS_FILE), failingSets);
         LineageFile.write(path.resolve(CampaignDirectory.LINEAGE_FILE), lineageDeltas);
+        ChecksumFile.writeChecksums(path, CampaignDirectory.VERIFIED_FILES);
         VersionedJson.writeDocument(resultFile, result.get());
     }
 

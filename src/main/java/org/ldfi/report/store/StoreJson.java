@@ -26,6 +26,7 @@ public final class StoreJson {
                     .build())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enumNamingStrategy(EnumNamingStrategies.KEBAB_CASE)
+            .annotationIntrospector(new NonNullIntrospector())
             .addMixIn(FaultSet.class, FaultSetMixIn.class)
             .addMixIn(Request.class, RequestMixIn.class)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)

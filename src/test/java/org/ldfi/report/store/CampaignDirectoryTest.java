@@ -153,13 +153,13 @@ class CampaignDirectoryTest {
     }
 
     @Test
-    void damagedLineIsNamed() throws IOException {
+    void fileThatIsTruncatedAtALineEndIsRefused() throws IOException {
         CampaignDirectory directory = writeCampaign();
-        Files.writeString(path.resolve("experiments.jsonl"), "{\"format_version\": 1}\n{\"seed\": 1,");
+        Files.writeString(path.resolve("experiments.jsonl"), "{\"format_version\": 1}\n");
 
         assertThatThrownBy(() -> directory.forEachExperiment(experiment -> {}))
                 .isInstanceOf(InputException.class)
-                .hasMessageContaining("experiments.jsonl:2: the file is damaged");
+                .hasMessageContaining("experiments.jsonl: the file is damaged");
     }
 
     @Test

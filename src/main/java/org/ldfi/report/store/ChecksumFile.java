@@ -1,0 +1,49 @@
+package org.ldfi.report.store;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.ldfi.model.InputException;
+
+/**
+ * The content of {@code checksums.json}. Without it, a list that a failed copy has truncated would look complete.
+ *
+ * @param crc32c the checksum of each file, in hexadecimal, by file name
+ */
+record ChecksumFile(Map<String, String> crc32c) {
+    private static final String FILE_NAME = "checksums.json";
+
+    static void writeChecksums(Path directory, List<String> names) {
+        Map<String, String> checksums = new TreeMap<>();
+        names.forEach(name -> checksums.put(name, computeChecksum(directory.resolve(name))));
+        VersionedJson.writeDocument(directory.resolve(FILE_NAME), new ChecksumFile(checksums));
+    }
+
+    /** Throws an {@link InputException} if file {@code name} has changed since {@link #writeChecksums}. */
+    static void verifyFile(Path directory, String name) {
+        ChecksumFile stored = VersionedJson.readDocument(directory.resolve(FILE_NAME), ChecksumFile.class);
+        Path file = directory.resolve(name);
+        if (!computeChecksum(file).equals(stored.crc32c().get(name))) {
+            throw new InputException(file + ": the file is damaged: its checksum differs from that in " + FILE_NAME
+                    + "; restore it, or delete " + CampaignDirectory.RESULT_FILE
+                    + " and repeat the 'ldfi run' command");
+        }
+    }
+
+    private static String computeChecksum(Path file) {
+        CRC32C checksum = new CRC32C();
+        try {
+            Files.copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+        } catch (IOException e) {
+            throw VersionedJson.createReadError(file, e);
+        }
+        return HexFormat.of().toHexDigits((int) checksum.getValue());
+    }
+}

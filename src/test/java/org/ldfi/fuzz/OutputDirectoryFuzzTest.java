@@ -1,0 +1,124 @@
+package org.ldfi.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+import static org.ldfi.fuzz.Fuzzer.fuzzReader;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.report.store.CampaignDirectory;
+
+/** The commands that read an output directory, after one of its files is damaged. */
+class OutputDirectoryFuzzTest {
+    @TempDir
+    Path temporaryDirectory;
+
+    private Path output;
+    private String findingId;
+
+    @BeforeEach
+    void createCampaign() {
+        output = temporaryDirectory.resolve("output");
+        runCampaign().assertExitCode(ExitCode.FINDINGS);
+        findingId =
+                CampaignDirectory.open(output).readResult().findings().get(0).id();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"campaign.json", "experiments.jsonl", "failing-sets.jsonl", "lineage.bin", "checksums.json"})
+    void damagedDataFileIsRefusedOrChangesNoAnswer(String name) throws Exception {
+        List<Object[]> commands = List.of(
+                new Object[] {"fault-sets", output},
+                new Object[] {"experiments", output},
+                new Object[] {"formula", output},
+                new Object[] {"replay", output, findingId});
+        List<CommandResult> expected =
+                commands.stream().map(CommandResult::runLdfi).toList();
+
+        fuzzFile(name, 15, () -> {
+            for (int index = 0; index < commands.size(); index++) {
+                assertRefusedOrEqual(
+                        runLdfi(commands.get(index)), expected.get(index).out());
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"result.json", "stories.json"})
+    void editedDocumentCausesNoInternalError(String name) throws Exception {
+        fuzzFile(name, 40, () -> {
+            assertNoInternalError(runLdfi("fault-sets", output));
+            assertNoInternalError(runLdfi("formula", output));
+            assertNoInternalError(runLdfi("show", output, findingId));
+            assertNoInternalError(runLdfi("replay", output, findingId));
+            assertNoInternalError(runLdfi("compare", output, output));
+            assertNoInternalError(runLdfi("report", output));
+        });
+    }
+
+    @Test
+    void damagedLogIsRefusedOrResumesToTheSameAnswer() throws Exception {
+        String expectedSets = runLdfi("fault-sets", output).out();
+
+        fuzzFile("state/log", 15, () -> {
+            output.resolve("result.json").toFile().delete();
+            CommandResult resumed = runCampaign();
+            if (resumed.exitCode() != ExitCode.BAD_INPUT) {
+                resumed.assertExitCode(ExitCode.FINDINGS);
+                assertThat(runLdfi("fault-sets", output).out()).isEqualTo(expectedSets);
+            }
+        });
+    }
+
+    @Test
+    void mutatedAcceptedFindingsCauseNoInternalError() throws Exception {
+        Path file = temporaryDirectory.resolve("accepted.yaml");
+        String sample = """
+                version: 1
+                accepted:
+                  - id: %s
+                    reason: "known <retry> defect"
+                    owner: payments
+                    expires: 2999-12-31
+                """.formatted(findingId);
+
+        fuzzReader(sample.getBytes(UTF_8), 60, input -> {
+            Files.write(file, input);
+            assertNoInternalError(runLdfi("report", output, "--accepted", file));
+        });
+    }
+
+    private CommandResult runCampaign() {
+        return runLdfi("run", "examples/example.yaml", "--max-faults", 2, "--workers", 1, "--output", output);
+    }
+
+    private void fuzzFile(String name, int caseCount, Runnable check) throws Exception {
+        Path file = output.resolve(name);
+        fuzzReader(Files.readAllBytes(file), caseCount, input -> {
+            Files.write(file, input);
+            check.run();
+        });
+    }
+
+    private static void assertRefusedOrEqual(CommandResult result, String expectedOutput) {
+        if (result.exitCode() == ExitCode.BAD_INPUT) {
+            result.assertRefused("ldfi: ");
+        } else {
+            assertThat(result.assertExitCode(ExitCode.OK).out()).isEqualTo(expectedOutput);
+        }
+    }
+
+    private static void assertNoInternalError(CommandResult result) {
+        assertThat(result.exitCode()).as(result.err()).isNotEqualTo(ExitCode.INTERNAL_ERROR);
+    }
+}
