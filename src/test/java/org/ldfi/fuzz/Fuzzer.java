@@ -23,7 +23,7 @@ final class Fuzzer {
     }
 
     /** Fails with the first seed of each distinct failure. */
-    static void fuzzReader(byte[] sample, int caseCount, Reader reader) throws Exception {
+    static void checkMutations(byte[] sample, int caseCount, Reader reader) throws Exception {
         reader.readInput(sample);
         Map<String, String> failuresByOrigin = new TreeMap<>();
         for (int seed = 0; seed < caseCount * SCALE; seed++) {

@@ -2,7 +2,7 @@ package org.ldfi.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ldfi.fuzz.Fuzzer.fuzzReader;
+import static org.ldfi.fuzz.Fuzzer.checkMutations;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -37,7 +37,7 @@ class InputFuzzTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void mutatedMeshIsRefusedOrRuns(long meshSeed) throws Exception {
-        fuzzReader(formatMesh(meshSeed).getBytes(UTF_8), 300, input -> {
+        checkMutations(formatMesh(meshSeed).getBytes(UTF_8), 300, input -> {
             TargetSpec.MeshText spec = new TargetSpec.MeshText("mesh.yaml", new String(input, UTF_8));
             Mesh mesh = spec.parseMesh();
             assertThat(MeshFile.parse(MeshFile.formatYaml(mesh), "copy.yaml")).isEqualTo(mesh);
@@ -51,7 +51,7 @@ class InputFuzzTest {
 
     @Test
     void mutatedRequestsAreRefusedOrRead() throws Exception {
-        fuzzReader(
+        checkMutations(
                 Files.readAllBytes(Path.of("examples/targets/checkout-requests.jsonl")),
                 500,
                 input -> assertThat(RequestsFile.parse(new String(input, UTF_8), "requests.jsonl"))
@@ -61,7 +61,7 @@ class InputFuzzTest {
     @Test
     void mutatedServicesFileIsRefusedOrRead() throws Exception {
         Path directory = Path.of("examples/http");
-        fuzzReader(
+        checkMutations(
                 Files.readAllBytes(directory.resolve("services.yaml")),
                 500,
                 input -> ServicesReader.parse(new String(input, UTF_8), "services.yaml", directory));
@@ -82,7 +82,7 @@ class InputFuzzTest {
         Request request = spec.parseMesh().requests().get(0);
         try (TargetFactory factory = spec.createFactory();
                 Target target = factory.openTarget()) {
-            fuzzReader(ids.getBytes(UTF_8), 1_000, input -> {
+            checkMutations(ids.getBytes(UTF_8), 1_000, input -> {
                 FaultSet faults =
                         FaultSet.parse(new String(input, UTF_8).lines().toList());
                 faults.faults().forEach(factory::checkFault);
@@ -101,7 +101,7 @@ class InputFuzzTest {
         try (TargetFactory factory = spec.createFactory();
                 Target target = factory.openTarget()) {
             String answer = EvidenceWriter.toJson(1, target.run(faultFree)).replace("},{", "},\n{");
-            fuzzReader(answer.getBytes(UTF_8), 150, input -> {
+            checkMutations(answer.getBytes(UTF_8), 150, input -> {
                 Evidence mutated;
                 try {
                     mutated = EvidenceReader.parseAnswer(ByteBuffer.wrap(input)).evidence();

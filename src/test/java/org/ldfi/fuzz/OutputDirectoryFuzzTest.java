@@ -3,7 +3,7 @@ package org.ldfi.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
-import static org.ldfi.fuzz.Fuzzer.fuzzReader;
+import static org.ldfi.fuzz.Fuzzer.checkMutations;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ class OutputDirectoryFuzzTest {
         List<CommandResult> expected =
                 commands.stream().map(CommandResult::runLdfi).toList();
 
-        fuzzFile(name, 15, () -> {
+        checkFileMutations(name, 15, () -> {
             for (int index = 0; index < commands.size(); index++) {
                 assertRefusedOrEqual(
                         runLdfi(commands.get(index)), expected.get(index).out());
@@ -56,7 +56,7 @@ class OutputDirectoryFuzzTest {
     @ParameterizedTest
     @ValueSource(strings = {"result.json", "stories.json"})
     void editedDocumentCausesNoInternalError(String name) throws Exception {
-        fuzzFile(name, 40, () -> {
+        checkFileMutations(name, 40, () -> {
             assertNoInternalError(runLdfi("fault-sets", output));
             assertNoInternalError(runLdfi("formula", output));
             assertNoInternalError(runLdfi("show", output, findingId));
@@ -70,7 +70,7 @@ class OutputDirectoryFuzzTest {
     void damagedLogIsRefusedOrResumesToTheSameAnswer() throws Exception {
         String expectedSets = runLdfi("fault-sets", output).out();
 
-        fuzzFile("state/log", 15, () -> {
+        checkFileMutations("state/log", 15, () -> {
             output.resolve("result.json").toFile().delete();
             CommandResult resumed = runCampaign();
             if (resumed.exitCode() != ExitCode.BAD_INPUT) {
@@ -92,7 +92,7 @@ class OutputDirectoryFuzzTest {
                     expires: 2999-12-31
                 """.formatted(findingId);
 
-        fuzzReader(sample.getBytes(UTF_8), 60, input -> {
+        checkMutations(sample.getBytes(UTF_8), 60, input -> {
             Files.write(file, input);
             assertNoInternalError(runLdfi("report", output, "--accepted", file));
         });
@@ -102,9 +102,9 @@ class OutputDirectoryFuzzTest {
         return runLdfi("run", "examples/example.yaml", "--max-faults", 2, "--workers", 1, "--output", output);
     }
 
-    private void fuzzFile(String name, int caseCount, Runnable check) throws Exception {
+    private void checkFileMutations(String name, int caseCount, Runnable check) throws Exception {
         Path file = output.resolve(name);
-        fuzzReader(Files.readAllBytes(file), caseCount, input -> {
+        checkMutations(Files.readAllBytes(file), caseCount, input -> {
             Files.write(file, input);
             check.run();
         });
