@@ -19,6 +19,7 @@ public final class State {
 
     private @Nullable Long2ObjectMap<State> successors;
     private @Nullable State firstSuccessor;
+    private long firstGuard;
 
     State(long key, Rule rule, Action action, Child[] children, int result) {
         this.key = key;
@@ -30,7 +31,8 @@ public final class State {
 
     /** Returns the state that follows under {@code guard}, or null if nobody has observed that guard. */
     public @Nullable State getSuccessor(long guard) {
-        return successors == null ? null : successors.get(guard);
+        // The first alternative is usually that of the fault-free run, which most derivations follow.
+        return guard == firstGuard || successors == null ? firstSuccessor : successors.get(guard);
     }
 
     public Long2ObjectMap<State> getSuccessors() {
@@ -74,6 +76,7 @@ public final class State {
         if (successors == null) {
             successors = new Long2ObjectOpenHashMap<>(2);
             firstSuccessor = successor;
+            firstGuard = guard;
         }
         successors.put(guard, successor);
     }

@@ -97,7 +97,7 @@ final class CounterRepair {
             agreedCount += assumptions.contains(new TestResult(use.site(), use.child(), use.result())) ? 1 : 0;
         }
         // With every test as assumed, something other than the counters keeps the route from its hypothesis.
-        isInfeasible = agreedCount
+        isInfeasible |= agreedCount
                 == assumptions.stream()
                         .filter(test -> test.test() instanceof Child.CounterTest)
                         .count();
@@ -114,6 +114,11 @@ final class CounterRepair {
                 .toList();
         List<IntList> moves = new ArrayList<>();
         if (contradicting.result()) {
+            // No dropped request removes the additions of the route's own handler.
+            isInfeasible |= additions.stream()
+                            .filter(addition -> addition.site() == contradicting.site())
+                            .count()
+                    >= test.atLeast;
             additions.stream()
                     .filter(addition -> !addition.site().contains(contradicting.site()))
                     .limit(Math.min(test.atLeast, MAX_REMOVALS_PER_STEP))
