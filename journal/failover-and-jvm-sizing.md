@@ -18,10 +18,11 @@ of them; a timeout of 1 to 2 s would have missed the target.
 ## CPU for the coordinators
 
 The first plan was `setsid nice java` for each worker. With automatic scheduling groups, Linux divides the CPU among sessions before it
-looks at nice levels, so a coordinator would get 1/203 of the machine. All workers now share one session, at nice 15, and each coordinator has its own.
-The price shows on a machine that is busy with other work, where the workers get little CPU.
+looks at nice levels, so a coordinator would get 1/203 of the machine. All workers now share one session, and each coordinator has its own.
+For systems without those groups, workers also run at nice 10 when they outnumber the processors. The price shows on a machine that is busy with
+other sessions, where all the workers together get one session's share. That was first blamed on the nice level; without it, the rate was the same.
 
-`coordination.FailoverBenchmark`, 200 worker processes, 32 cores, a load average of up to 650 including other work:
+`coordination.FailoverBenchmark`, 200 worker processes (then at nice 15), 32 cores, a load average of up to 650 including other work:
 
 | figure | value |
 | --- | --- |
@@ -33,11 +34,28 @@ The price shows on a machine that is busy with other work, where the workers get
 | `cluster up` | 90 s |
 | Results a second | 45: the workers were starved and still compiling, so this run loaded the CPUs but not the log |
 
+Two more runs, with 8 and 6 workers at about 420 results a second and a load average of 70 to 130, had 16 failovers. Fifteen took 1.1 to 2.1 s.
+One, after SIGSTOP, took 4.1 s; its logs were not kept, and it did not recur. A split vote is the likely cause, since each round waits a full
+timeout for the paused peer.
+
 ## Heap sizes
 
 A fixed limit that keeps a worker under 512 MiB would refuse large meshes on a machine with memory to spare. So the limit is the worker's
-share of the machine, and the heap starts small: the serial collector, a 48 MiB young generation for each slot, and an old generation that
+share of the machine, and the heap starts small: the serial collector, a 64 MiB young generation for each slot, and an old generation that
 grows only with live data. Coordinators use G1 with a 50 ms pause goal, since a pause near 600 ms starts an election. Both compilers stay on.
+
+playback.yaml at k=3, one run each, on the busy machine. CPU seconds are summed over the workers:
+
+| workers | variant | largest resident size | CPU: tasks / collector / compilers |
+| --- | --- | --- | --- |
+| 16 processes | 48 MiB young, 48 MiB old at first | 464 MiB | 191 / 86 / 333 |
+| 16 processes | the same, growing only below 20% free | 412 MiB | 158 / 91 / 267 |
+| 16 processes | **64 MiB young, 192 MiB old at first, 20%** | 455 MiB | 164 / 54 / 290 |
+| 1 process, 16 slots | serial collector, which stops every slot | 2,432 MiB | 118 / 52 / 9 (C2) |
+| 1 process, 16 slots | **parallel collector** | 3,019 MiB | 150 / 70 on 16 threads / 11 (C2) |
+
+Coordinators stayed under 630 MiB. Compiling the same code in every process costs more than the tasks, so on the emulator one process with
+many slots is the cheaper way to use a machine.
 
 An idle worker, measured 9 s after its start, two runs each:
 
