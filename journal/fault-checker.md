@@ -38,7 +38,17 @@ still cover them.
 | finding | how |
 | --- | --- |
 | After a 65 s pause, the old leader never appended again, and the cluster stayed degraded. Two appends ran at once in Ratis, and its chain of composed appends kept that failure for ever. | Seed 2, five coordinators: no recovery in 3 minutes. Composed appends are now off. |
-| When the leader's disk filled, `ldfi wait` exited with code 4: the closed Raft log's exception was passed on as an internal error. | Seed 2, five coordinators: the exit code check. |
+| When the leader's disk filled, `ldfi wait` exited with code 4: the closed Raft log's exception was passed on as an internal error. | Seed 2, five coordinators, twice: the exit code check. A closed log is now reported as unavailable. |
 | A gap in the judge: the first form of the empty-queue plant gave `no-bug` to campaigns that could then not be exported, and only exports were compared with the expected files. | The judge now checks the verdicts in `status` too. |
+
+## Runs
+
+| setting | build | faults | counted results | outcome |
+| --- | --- | --- | --- | --- |
+| One machine, 7 runs | before the append fix, or the full-disk fix | 230 | 181,186 | 1 hang; exit code 4 in 2 runs |
+| One machine, 5 runs on 2 and 8 cores | the same | 155 | 152,098 | passed |
+| One machine, seed 2 again and 12 full disks | `eb0b779`, with both fixes | 49 | 54,704 | passed |
+| 5 coordinators and 20 workers on 25 machines, 422 campaigns | before both fixes | 112 | 322,273 | passed |
+| The same, 137 campaigns | `2b605a2`, with the append fix | 45 | 95,750 | passed |
 
 No run of the real system showed a lost or doubly counted result, a wrong answer or a verdict while degraded.
