@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultFilter;
@@ -80,6 +81,16 @@ public final class SolverCodec {
                         .map(SolverCodec::decodeExperiment)
                         .toList(),
                 message.getWorkerCount());
+    }
+
+    /** Identifies what {@code task} runs, since its id depends on the search's code. */
+    public static int computeChecksum(Task task) {
+        ByteString content = task instanceof Task.Run run
+                ? encodeExperiment(run.experiment()).toByteString()
+                : ((Task.Solve) task).job();
+        CRC32C checksum = new CRC32C();
+        content.asReadOnlyByteBufferList().forEach(checksum::update);
+        return (int) checksum.getValue();
     }
 
     public static TaskMessage encodeTask(Task task) {

@@ -144,6 +144,16 @@ public final class Campaign {
             return checkLateResult(result);
         }
         Search search = running.search();
+        Task task = search.findOpenTask(result.getTaskId());
+        if (task != null && result.hasTaskChecksum() && result.getTaskChecksum() != SolverCodec.computeChecksum(task)) {
+            // Replay rebuilds the tasks, so changed code would count this result for another fault set.
+            endCampaign(
+                    StopReason.STOP_REASON_INTERNAL_ERROR,
+                    "the result of task " + result.getTaskId() + " belongs to another task: a version of ldfi with"
+                            + " a different search wrote the log; use that version, or start a new campaign",
+                    step);
+            return Disposition.DISPOSITION_DISCARDED;
+        }
         Search.Effect effect;
         try {
             effect = search.applyResult(SolverCodec.decodeResult(result));

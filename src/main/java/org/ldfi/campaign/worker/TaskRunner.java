@@ -82,7 +82,7 @@ final class TaskRunner {
             }
             TaskReport.Builder report = task instanceof Task.Run run
                     ? runExperiment(search, run, needsFreshTarget || run.freshTarget())
-                    : toReport(search.solveJob((Task.Solve) task));
+                    : toReport(task, search.solveJob((Task.Solve) task));
             // A merge that failed meanwhile may have exposed half of a delta to this task.
             checkMerges();
             return report;
@@ -120,7 +120,7 @@ final class TaskRunner {
             targets.releaseTarget(loan, evidence != null);
         }
         long elapsedMs = Math.max(clock.getTimeMs() - startMs, getExperimentDelayMs());
-        return toReport(search.reduceEvidence(task, evidence, elapsedMs));
+        return toReport(task, search.reduceEvidence(task, evidence, elapsedMs));
     }
 
     private synchronized SearchWorker mergeDeltas() {
@@ -154,8 +154,10 @@ final class TaskRunner {
         return new IllegalStateException("cannot merge lineage: " + Futures.describeFailure(cause), cause);
     }
 
-    private static TaskReport.Builder toReport(TaskResult result) {
-        TaskResultMessage message = SolverCodec.encodeResult(result);
+    private static TaskReport.Builder toReport(Task task, TaskResult result) {
+        TaskResultMessage message = SolverCodec.encodeResult(result).toBuilder()
+                .setTaskChecksum(SolverCodec.computeChecksum(task))
+                .build();
         if (message.getSerializedSize() > MAX_RESULT_BYTES) {
             throw new IllegalStateException(
                     "the result takes " + message.getSerializedSize() + " bytes; the limit is " + MAX_RESULT_BYTES);
