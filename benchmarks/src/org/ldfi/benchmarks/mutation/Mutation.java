@@ -16,7 +16,32 @@ record Mutation(String name, String className, String original, String replaceme
     private static final String GENERATOR = "solver.wholerun.CandidateGenerator";
     private static final String WHOLE_RUN = "solver.wholerun.WholeRunStrategy";
 
+    private static final String DEATHS = "lineage.graph.DeathHistory";
+    private static final String RACE_BOUNDS = "solver.guarded.bounds.RaceBounds";
+
     static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "extended: race bounds ignore tied results",
+                    RACE_BOUNDS,
+                    "rank > getRank(tally.result())",
+                    "false"),
+            new Mutation(
+                    "extended: race bounds lose an undecided hypothesis",
+                    RACE_BOUNDS,
+                    "if (term.isUndetermined()) {",
+                    "if (term.isUndetermined()) { continue; } else if (false) {"),
+            new Mutation(
+                    "extended: race bounds let no success come late",
+                    RACE_BOUNDS,
+                    "rank < 0 || term.maxMs > end.minMs",
+                    "rank < 0"),
+            new Mutation(
+                    "extended: a death is visible at its own time",
+                    DERIVER,
+                    "deathTimeMs < startMs + latencyMs",
+                    "deathTimeMs <= startMs + latencyMs"),
+            new Mutation("extended: a cached derivation ignores deaths", DERIVER, "!deaths.touches(rule)", "true"),
+            new Mutation("extended: a dead instance goes on sending", DEATHS, "step.startMs() <= deathMs", "true"),
             new Mutation(
                     "derivation ignores rpc durations", DERIVER, "run.durationMs + 2 * latencyMs > timeoutMs", "false"),
             new Mutation(
@@ -117,4 +142,11 @@ record Mutation(String name, String className, String original, String replaceme
                     WHOLE_RUN,
                     "!newTests.isEmpty()",
                     "currentSize == 0"));
+
+    /** Returns the arguments of the differential run that must detect this mutation, which its name's prefix selects. */
+    List<String> getArguments() {
+        return name.startsWith("extended")
+                ? List.of("--search=guarded", "--extended")
+                : List.of(name.startsWith("whole-run") ? "--search=whole_run" : "--search=guarded");
+    }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -36,16 +37,19 @@ public final class MutationCheck implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        for (boolean isWholeRun : new boolean[] {false, true}) {
-            findFailure(createDirectory(), isWholeRun).ifPresent(line -> {
+        for (List<String> arguments : Mutation.ALL.stream()
+                .filter(mutation -> namePattern.matcher(mutation.name()).find())
+                .map(Mutation::getArguments)
+                .distinct()
+                .toList()) {
+            findFailure(createDirectory(), arguments).ifPresent(line -> {
                 throw new IllegalStateException("the unchanged code fails " + line);
             });
         }
         int undetectedCount = 0;
         for (Mutation mutation : Mutation.ALL) {
             if (namePattern.matcher(mutation.name()).find()) {
-                Optional<String> failure =
-                        findFailure(compileMutation(mutation), mutation.name().startsWith("whole-run"));
+                Optional<String> failure = findFailure(compileMutation(mutation), mutation.getArguments());
                 undetectedCount += failure.isPresent() ? 0 : 1;
                 System.out.printf(
                         "%s: %.200s%n",
@@ -92,19 +96,18 @@ public final class MutationCheck implements Callable<Integer> {
     }
 
     /** Returns the first failure other than a timeout, which a busy machine can cause too. */
-    private Optional<String> findFailure(Path mutantDirectory, boolean isWholeRun) throws IOException {
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx3g",
-                        "-cp",
-                        mutantDirectory + File.pathSeparator + CLASS_PATH,
-                        DifferentialRun.class.getName(),
-                        "--search=" + (isWholeRun ? "whole_run" : "guarded"),
-                        "--count=" + caseCount,
-                        "--threads=" + threadCount,
-                        "--timeout-seconds=20")
-                .redirectErrorStream(true)
-                .start();
+    private Optional<String> findFailure(Path mutantDirectory, List<String> arguments) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx3g",
+                "-cp",
+                mutantDirectory + File.pathSeparator + CLASS_PATH,
+                DifferentialRun.class.getName(),
+                "--count=" + caseCount,
+                "--threads=" + threadCount,
+                "--timeout-seconds=20");
+        builder.command().addAll(arguments);
+        Process process = builder.redirectErrorStream(true).start();
         try {
             return process.inputReader()
                     .lines()

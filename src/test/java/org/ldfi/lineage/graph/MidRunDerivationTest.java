@@ -27,19 +27,24 @@ class MidRunDerivationTest {
     private static final List<FaultKind> ALL_KINDS = List.of(FaultKind.values());
 
     private static void learnRun(LineageGraph graph, MeshRun run) {
-        graph.mergeFragment(TraceReducer.reduceTrace(graph, run.getRoot(), SemanticsCheck.checkTrace(run.experiment(), run.getRoot())).build());
+        graph.mergeFragment(TraceReducer.reduceTrace(
+                        graph, run.getRoot(), SemanticsCheck.checkTrace(run.experiment(), run.getRoot()))
+                .build());
     }
 
     private static Derivation deriveRun(LineageGraph graph, MeshRun run) {
         Scenario scenario = new Scenario(graph, new FaultFilter(ALL_KINDS, List.of(), List.of()));
-        scenario.setAttributes(List.of(scenario.evaluateAttributes(run.experiment().request())));
+        scenario.setAttributes(
+                List.of(scenario.evaluateAttributes(run.experiment().request())));
         scenario.replaceInjected(scenario.getSites().toNumbers(run.experiment().faults()));
         return new Deriver(scenario, Deriver.AtHypothesis.STOP).deriveRun();
     }
 
     private static String describeTree(TraceNode node) {
         return node.getName() + " " + node.getResult() + " " + node.getStartMs() + "-" + node.getEndMs()
-                + node.getChildren().stream().map(MidRunDerivationTest::describeTree).toList();
+                + node.getChildren().stream()
+                        .map(MidRunDerivationTest::describeTree)
+                        .toList();
     }
 
     private static void assertDerives(LineageGraph graph, MeshRun run) {
@@ -57,7 +62,8 @@ class MidRunDerivationTest {
             graph.mergeFragment(Fragment.getDefaultInstance());
             for (int chain = 0; chain < 15; chain++) {
                 // Only the last run of a chain, so that most states are first seen in tombstones.
-                List<MeshRun> runs = MeshRun.runRandomChain(new Emulator(mesh), mesh.requests().get(0), ALL_KINDS, 2, random);
+                List<MeshRun> runs = MeshRun.runRandomChain(
+                        new Emulator(mesh), mesh.requests().get(0), ALL_KINDS, 2, random);
                 MeshRun run = runs.get(runs.size() - 1);
                 if (run.getOutcome() != Outcome.MISSING_EVIDENCE) {
                     if (deriveRun(graph, run).undetermined) {
@@ -79,10 +85,21 @@ class MidRunDerivationTest {
                 new Span(1, 0, "quick", 0, dies ? 20 : 4, result, 1, 0, null, new SpanKind.Rpc("s.0", 20, 1, "quick")),
                 new Span(2, 1, "handler", 1, 3, Results.OK, 0, 0, null, internal),
                 new Span(3, 0, "slow", 0, dies ? 20 : 7, result, 1, 0, null, new SpanKind.Rpc("s.0", 20, 1, "slow")),
-                new Span(4, 3, "handler", 1, dies ? 3 : 6, dies ? Results.CRASHED : Results.OK, dies ? 1 : 2, 0, null, internal),
+                new Span(
+                        4,
+                        3,
+                        "handler",
+                        1,
+                        dies ? 3 : 6,
+                        dies ? Results.CRASHED : Results.OK,
+                        dies ? 1 : 2,
+                        0,
+                        null,
+                        internal),
                 new Span(5, 4, "x", 1, 1, Results.OK, 0, 0, null, new SpanKind.CounterAdd("x"))));
         if (!dies) {
-            spans.add(new Span(6, 4, "y", secondAddMs, secondAddMs, Results.OK, 0, 0, null, new SpanKind.CounterAdd("y")));
+            spans.add(new Span(
+                    6, 4, "y", secondAddMs, secondAddMs, Results.OK, 0, 0, null, new SpanKind.CounterAdd("y")));
         }
         Evidence evidence = new Evidence(true, null, null, true, true, spans);
         MeshRun run = MeshRun.runTarget(unused -> evidence, Request.EMPTY, FaultSet.parse(List.of(faultIds)));
@@ -110,6 +127,7 @@ class MidRunDerivationTest {
         LineageGraph graph = new LineageGraph(ALL_KINDS);
         learnRun(graph, runStaggeredStage(3));
 
-        assertThatThrownBy(() -> learnRun(graph, runStaggeredStage(3, "crash-during:quick"))).isInstanceOf(BrokenPromiseException.class);
+        assertThatThrownBy(() -> learnRun(graph, runStaggeredStage(3, "crash-during:quick")))
+                .isInstanceOf(BrokenPromiseException.class);
     }
 }
