@@ -38,11 +38,11 @@ final class RaceBounds {
 
         static Tally ofTag(long tag) {
             return new Tally(
-                    (int) (tag & FIELD_MASK), (int) (tag >> FIELD_BITS & FIELD_MASK), (int) (tag >> 2 * FIELD_BITS));
+                    (int) (tag & FIELD_MASK), (int) (tag >> FIELD_BITS & FIELD_MASK), (int) (tag >> (2 * FIELD_BITS)));
         }
 
         long toTag() {
-            return endedCount | (long) earlierCount << FIELD_BITS | (long) result << 2 * FIELD_BITS;
+            return endedCount | (long) earlierCount << FIELD_BITS | (long) result << (2 * FIELD_BITS);
         }
     }
 
