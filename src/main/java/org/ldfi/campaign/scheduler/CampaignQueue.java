@@ -114,6 +114,11 @@ final class CampaignQueue implements TaskListener {
         return (!readyEntries.isEmpty() || !overdueEntries.isEmpty()) && search.getStatus() == Search.Status.RUNNING;
     }
 
+    /** Returns whether the most urgent ready task is a solver job. */
+    boolean startsWithJob() {
+        return !readyEntries.isEmpty() && readyEntries.first().task instanceof Task.Solve && hasWork();
+    }
+
     int getReadyCount() {
         return readyEntries.size();
     }

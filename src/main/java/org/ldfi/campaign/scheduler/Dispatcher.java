@@ -3,6 +3,7 @@ package org.ldfi.campaign.scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,14 +17,20 @@ import org.ldfi.campaign.proto.AttemptFailure;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.FailedAttempts;
 import org.ldfi.solver.Search;
+import org.ldfi.solver.Task;
 
 /**
  * Chooses which worker gets which task. Campaigns share the workers by start-time fair queueing on worker time. Idle
  * slots are filled first, one task for each worker in turn; then cheap experiments are added in batches.
+ *
+ * <p>A JVM runs the solver several times faster once it has compiled it. So the workers that have run solver jobs get
+ * jobs first and experiments last (journal/scaling.md).
  */
 final class Dispatcher {
     /** Tasks cannot be preempted, so one that costs more than this may not take another campaign's share. */
     private static final long RESERVATION_COST_LIMIT_US = 500_000;
+
+    private static final Comparator<Session> JOB_TIME_ORDER = Comparator.comparingLong(session -> session.jobTimeUs);
 
     private final Term term;
     private final SessionTable sessions;
@@ -98,24 +105,49 @@ final class Dispatcher {
         if (!hasWork()) {
             return served;
         }
-        Queue<Session> idle = new ArrayDeque<>();
+        List<Session> idle = new ArrayList<>();
         List<Session> busy = new ArrayList<>();
+        List<Session> solvers = new ArrayList<>();
+        assignJobs(served);
         for (Iterator<Session> iterator = candidates.iterator(); iterator.hasNext() && hasWork(); ) {
             Session session = iterator.next();
             if (!canAccept(session)) {
                 iterator.remove();
             } else if (!session.hasFreeSlot()) {
                 busy.add(session);
+            } else if (session.jobTimeUs > 0) {
+                solvers.add(session);
             } else if (assignTask(session)) {
                 served.add(session);
                 idle.add(session);
             }
         }
-        fillSessions(idle, Session::hasFreeSlot, served);
+        solvers.sort(JOB_TIME_ORDER);
+        solvers.addAll(idle);
+        fillSessions(new ArrayDeque<>(solvers), Session::hasFreeSlot, served);
         busy.addAll(served);
         fillSessions(new ArrayDeque<>(busy), session -> session.hasBatchRoom(1), served);
         candidates.removeAll(served);
         return served;
+    }
+
+    /** While the next task is a solver job, gives it to the idle worker that has run jobs for longest. */
+    private void assignJobs(Set<Session> served) {
+        if (queuesById.values().stream().noneMatch(CampaignQueue::startsWithJob)) {
+            return;
+        }
+        List<Session> solvers = candidates.stream()
+                .filter(session -> session.jobTimeUs > 0 && session.isWaiting() && session.hasFreeSlot())
+                .sorted(JOB_TIME_ORDER.reversed())
+                .toList();
+        for (Session session : solvers) {
+            TaskEntry entry = chooseTask(session);
+            if (entry == null || !(entry.task instanceof Task.Solve)) {
+                return;
+            }
+            grantTask(session, entry);
+            served.add(session);
+        }
     }
 
     private void fillSessions(Queue<Session> rotation, Predicate<Session> hasRoom, Set<Session> served) {
@@ -129,6 +161,14 @@ final class Dispatcher {
     }
 
     private boolean assignTask(Session session) {
+        TaskEntry entry = chooseTask(session);
+        if (entry != null) {
+            grantTask(session, entry);
+        }
+        return entry != null;
+    }
+
+    private @Nullable TaskEntry chooseTask(Session session) {
         TaskEntry chosen = null;
         for (CampaignQueue queue : queuesById.values()) {
             if (!queue.hasWork() || session.isBackingOff(queue, nowMs)) {
@@ -143,13 +183,13 @@ final class Dispatcher {
                 }
             }
         }
-        if (chosen == null) {
-            return false;
-        }
-        virtualTimeUs = chosen.queue.virtualTimeUs;
-        session.addLease(chosen, nowMs);
-        session.grantedEntries.add(chosen);
-        return true;
+        return chosen;
+    }
+
+    private void grantTask(Session session, TaskEntry entry) {
+        virtualTimeUs = entry.queue.virtualTimeUs;
+        session.addLease(entry, nowMs);
+        session.grantedEntries.add(entry);
     }
 
     /** Keeps the end of a queue for the workers that become idle first, rather than in one worker's batch. */

@@ -28,6 +28,7 @@ import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.Membership;
 import org.ldfi.model.InputException;
+import org.ldfi.solver.Task;
 
 /** Serves the workers during one term: polls, leases and reports. */
 final class Scheduler {
@@ -252,6 +253,9 @@ final class Scheduler {
         if (lease != null) {
             CampaignQueue queue = lease.entry().queue;
             queue.virtualTimeUs += report.getElapsedUs() - lease.costUs();
+            if (lease.entry().task instanceof Task.Solve) {
+                session.jobTimeUs += report.getElapsedUs();
+            }
             if (report.hasResult()) {
                 queue.recordCost(lease.entry().task, report.getElapsedUs());
             }

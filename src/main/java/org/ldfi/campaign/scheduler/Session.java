@@ -34,6 +34,8 @@ final class Session {
     long lastActivityMs;
     /** False before the first poll and after a silence; the next poll's leases are then adopted. */
     boolean live;
+    /** The total time of the solver jobs that this process has reported in this term. */
+    long jobTimeUs;
     /** The solver jobs that the worker held when it last went silent. */
     List<TaskEntry> abandonedJobs = List.of();
 
