@@ -1,6 +1,6 @@
 package org.ldfi.benchmarks.coordination;
 
-import static org.ldfi.cluster.TestCluster.execute;
+import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +56,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
             System.out.printf("cluster up: %d ms%n", System.currentTimeMillis() - startMs);
             Path history = cluster.getDirectory().getHistoryFile(OBSERVER);
             cluster.startNode("worker", OBSERVER, "--slots", "1", "--history", history.toString());
-            String campaignId = execute(
+            String campaignId = runLdfi(
                             "submit", mesh, "--search", "whole-run", "--max-faults", 2, "--cluster", directory)
                     .assertExitCode(0)
                     .out();

@@ -12,15 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.ForwardingWorkerService;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.WorkerService;
-import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.campaign.proto.DefinitionRequest;
-import org.ldfi.campaign.proto.LeaveReply;
-import org.ldfi.campaign.proto.LeaveRequest;
-import org.ldfi.campaign.proto.PollReply;
-import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.ReportReply;
 import org.ldfi.campaign.proto.ReportRequest;
 import org.ldfi.campaign.worker.WorkerOptions;
@@ -71,38 +66,22 @@ final class WorkerFleet implements AutoCloseable {
         }
     }
 
-    private final class TimedService implements WorkerService {
-        private final WorkerService delegate;
+    private final class TimedService extends ForwardingWorkerService {
 
         TimedService(WorkerService delegate) {
-            this.delegate = delegate;
+            super(delegate);
         }
 
         @Override
         public CompletableFuture<ReportReply> report(ReportRequest request) {
             long startNanos = System.nanoTime();
-            CompletableFuture<ReportReply> call = delegate.report(request);
+            CompletableFuture<ReportReply> call = super.report(request);
             // A failed call counts with the time that it took, so that timeouts show in the percentiles.
             Futures.observe(
                     call,
                     (reply, failure) ->
                             recordLatency((System.nanoTime() - startNanos) / 1000, request.getReportsCount()));
             return call;
-        }
-
-        @Override
-        public CompletableFuture<PollReply> poll(PollRequest request) {
-            return delegate.poll(request);
-        }
-
-        @Override
-        public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-            return delegate.getDefinition(request);
-        }
-
-        @Override
-        public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
-            return delegate.leave(request);
         }
     }
 }

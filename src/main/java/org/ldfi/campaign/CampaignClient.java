@@ -3,7 +3,6 @@ package org.ldfi.campaign;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -161,16 +160,6 @@ public final class CampaignClient {
                 ExportSection.EXPORT_SECTION_PROGRESS,
                 item -> samples.add(SolverCodec.parseMessage(ProgressSample.parser(), item)));
         return samples;
-    }
-
-    /** Returns the classes of equivalent requests, as indexes into the campaign's requests. */
-    public List<BitSet> exportRequestClasses(long campaignId) {
-        List<BitSet> classes = new ArrayList<>();
-        exportSection(
-                campaignId,
-                ExportSection.EXPORT_SECTION_REQUEST_CLASSES,
-                item -> classes.add(SolverCodec.decodeBitSet(item)));
-        return classes;
     }
 
     private void exportSection(long campaignId, ExportSection section, Consumer<ByteString> consumer) {

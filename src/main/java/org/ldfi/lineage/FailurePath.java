@@ -15,8 +15,4 @@ public record FailurePath(List<TraceNode> nodes, Cause cause) {
     public static FailurePath traceFailure(TraceNode root) {
         return new FailureTracer(root).tracePath();
     }
-
-    public TraceNode getOrigin() {
-        return nodes.get(nodes.size() - 1);
-    }
 }

@@ -3,8 +3,8 @@ package org.ldfi.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.ldfi.cli.CommandResult.runLdfi;
 import static org.ldfi.cluster.TestCluster.TIMEOUT;
-import static org.ldfi.cluster.TestCluster.execute;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +82,7 @@ class AdministrationIT {
             assertThat(report.nodes())
                     .extracting(ClusterReport.Node::state)
                     .containsExactly("active", "active", "active", "live", "retired");
-            execute(
+            runLdfi(
                             "run",
                             "examples/example.yaml",
                             "--cluster",
@@ -101,7 +101,7 @@ class AdministrationIT {
             cluster.startAll("--coordinators", 1, "--workers", 1);
             long workerPid = cluster.getPid("worker-0");
             cluster.administer("backup", backup).assertExitCode(0);
-            execute(
+            runLdfi(
                             "submit",
                             "examples/playback-small.yaml",
                             "--experiment-delay",
@@ -120,14 +120,14 @@ class AdministrationIT {
                 // This campaign gets the id of the one that the worker had loaded.
                 cluster.administer("register-target", "--name", "example", "examples/example.yaml")
                         .assertExitCode(0);
-                execute("run", "--target", "example", "--cluster", cluster.getRoot(), "--output", output)
+                runLdfi("run", "--target", "example", "--cluster", cluster.getRoot(), "--output", output)
                         .assertExitCode(1);
 
                 assertThatThrownBy(() -> client.getStatus(1))
                         .isInstanceOf(InputException.class)
                         .hasMessageContaining("restored");
             }
-            assertThat(execute("fault-sets", output).out())
+            assertThat(runLdfi("fault-sets", output).out())
                     .isEqualTo(Files.readString(Path.of("examples/expected/example.seed1.request0.k3.txt")));
             assertThat(cluster.getPid("worker-0")).isEqualTo(workerPid);
         }

@@ -2,8 +2,8 @@ package org.ldfi.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.ldfi.cli.CommandResult.runLdfi;
 import static org.ldfi.cluster.TestCluster.TIMEOUT;
-import static org.ldfi.cluster.TestCluster.execute;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +28,7 @@ class FailoverIT {
     void killingTheLeaderAndAThirdOfTheWorkersChangesNeitherTheAnswerNorAnAcknowledgedResult() throws IOException {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             cluster.startAll("--workers", 6, "--history", "--snapshot-threshold", 4096);
-            String campaignId = execute("submit", MESH, "--experiment-delay", "100ms", "--cluster", cluster.getRoot())
+            String campaignId = runLdfi("submit", MESH, "--experiment-delay", "100ms", "--cluster", cluster.getRoot())
                     .assertExitCode(0)
                     .out()
                     .strip();
@@ -46,11 +46,11 @@ class FailoverIT {
 
             cluster.startAll("--history");
             Path output = directory.resolve("output");
-            execute("wait", campaignId, "--cluster", cluster.getRoot()).assertExitCode(1);
-            execute("export", campaignId, "--cluster", cluster.getRoot(), "--output", output);
+            runLdfi("wait", campaignId, "--cluster", cluster.getRoot()).assertExitCode(1);
+            runLdfi("export", campaignId, "--cluster", cluster.getRoot(), "--output", output);
 
-            assertThat(execute("fault-sets", output).out()).isEqualTo(Files.readString(EXPECTED_SETS));
-            List<String> exported = execute("experiments", output)
+            assertThat(runLdfi("fault-sets", output).out()).isEqualTo(Files.readString(EXPECTED_SETS));
+            List<String> exported = runLdfi("experiments", output)
                     .out()
                     .lines()
                     .map(line -> describeResult(JsonMapper.shared().readTree(line)))

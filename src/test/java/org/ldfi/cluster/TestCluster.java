@@ -2,10 +2,9 @@ package org.ldfi.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.Main;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterDirectory;
@@ -30,29 +30,13 @@ public final class TestCluster implements AutoCloseable {
 
     private final ClusterDirectory directory;
 
-    /** The outcome of one command. */
-    public record Execution(int exitCode, String out, String err) {
-        public Execution assertExitCode(int expected) {
-            assertThat(exitCode).as("exit code; output:%n%s%n%s", out, err).isEqualTo(expected);
-            return this;
-        }
-    }
-
     public TestCluster(Path root) {
         directory = new ClusterDirectory(root);
     }
 
-    public static Execution execute(Object... arguments) {
-        StringWriter out = new StringWriter();
-        StringWriter err = new StringWriter();
-        String[] words = Stream.of(arguments).map(String::valueOf).toArray(String[]::new);
-        int exitCode = Main.execute(new PrintWriter(out), new PrintWriter(err), words);
-        return new Execution(exitCode, out.toString(), err.toString());
-    }
-
     /** Runs {@code ldfi cluster SUBCOMMAND --dir DIR OPTIONS}. */
-    public Execution administer(String subcommand, Object... options) {
-        return execute(Stream.concat(Stream.of("cluster", subcommand, "--dir", getRoot()), Stream.of(options))
+    public CommandResult administer(String subcommand, Object... options) {
+        return runLdfi(Stream.concat(Stream.of("cluster", subcommand, "--dir", getRoot()), Stream.of(options))
                 .toArray());
     }
 

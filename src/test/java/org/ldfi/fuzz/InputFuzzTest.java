@@ -108,7 +108,8 @@ class InputFuzzTest {
                 } catch (MalformedAnswerException expected) {
                     return;
                 }
-                Search search = new Search(new OptionsBuilder(List.of(faultFree.request()), 1).build(), Long.MAX_VALUE);
+                Search search = new Search(
+                        new OptionsBuilder(List.of(faultFree.request()), 1).build(), Search.UNLIMITED_EXPERIMENTS);
                 new SimulatedCampaign(search, () -> new ReplacingTarget(target, faultFree, mutated), 1)
                         .runToEnd(unused -> {});
                 assertThat(search.getStatus()).isNotEqualTo(Search.Status.RUNNING);

@@ -17,6 +17,7 @@ import org.ldfi.campaign.LogStateMachine;
 import org.ldfi.campaign.ReplicatedLog;
 import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.campaign.proto.EntryGroup;
+import org.ldfi.cluster.thread.Threads;
 import org.ldfi.solver.SolverCodec;
 
 /**

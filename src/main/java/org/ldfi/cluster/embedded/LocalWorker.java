@@ -9,6 +9,7 @@ import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.worker.Worker;
 import org.ldfi.campaign.worker.WorkerOptions;
+import org.ldfi.cluster.thread.Threads;
 
 /** A started {@link Worker} with its threads. */
 public final class LocalWorker implements AutoCloseable {

@@ -17,13 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.ldfi.campaign.ForwardingWorkerService;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.WorkerService;
-import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignUpdate;
-import org.ldfi.campaign.proto.DefinitionRequest;
-import org.ldfi.campaign.proto.LeaveReply;
-import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.ReportReply;
@@ -42,11 +39,10 @@ import tools.jackson.databind.node.ObjectNode;
  * docs/guarantees.md describes the lines. Each call's lines reach the operating system in one write, before the request
  * is sent or the reply is passed on, so they survive a kill of the process.
  */
-public final class RecordingWorkerService implements WorkerService, Closeable {
+public final class RecordingWorkerService extends ForwardingWorkerService implements Closeable {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_TASK_COUNT = 20_000;
 
-    private final WorkerService delegate;
     private final OutputStream output;
     /** The most recently leased tasks, by campaign and task id. A worker holds far fewer than this at once. */
     private final Map<List<Long>, TaskMessage> tasksByKey =
@@ -60,13 +56,13 @@ public final class RecordingWorkerService implements WorkerService, Closeable {
     private final AtomicLong requestCount = new AtomicLong();
 
     public RecordingWorkerService(WorkerService delegate, Path historyFile) throws IOException {
-        this.delegate = delegate;
+        super(delegate);
         this.output = Files.newOutputStream(historyFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 
     @Override
     public CompletableFuture<PollReply> poll(PollRequest request) {
-        return observeCall(delegate.poll(request), reply -> {
+        return observeCall(super.poll(request), reply -> {
             for (CampaignUpdate update : reply.getCampaignsList()) {
                 update.getLeasesList()
                         .forEach(lease -> tasksByKey.put(
@@ -82,22 +78,12 @@ public final class RecordingWorkerService implements WorkerService, Closeable {
                 .map(report -> describeReport(request.getWorker(), requestId, report))
                 .toList();
         writeLines("sent", lines);
-        return observeCall(delegate.report(request), reply -> {
+        return observeCall(super.report(request), reply -> {
             for (int index = 0; index < lines.size(); index++) {
                 lines.get(index).put("disposition", toLabel(reply.getDispositions(index), "DISPOSITION_"));
             }
             writeLines("acknowledged", lines);
         });
-    }
-
-    @Override
-    public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-        return delegate.getDefinition(request);
-    }
-
-    @Override
-    public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
-        return delegate.leave(request);
     }
 
     @Override

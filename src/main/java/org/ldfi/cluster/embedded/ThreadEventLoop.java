@@ -7,6 +7,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.ldfi.campaign.EventLoop;
+import org.ldfi.cluster.thread.Threads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -15,6 +15,7 @@ import org.ldfi.cluster.proto.RecoverReply;
 import org.ldfi.cluster.proto.RecoverRequest;
 import org.ldfi.cluster.raft.Replica;
 import org.ldfi.cluster.rpc.Rpc;
+import org.ldfi.cluster.thread.Threads;
 
 /** Serves copies of the log, and accepts an operator's recovery. */
 final class AdminEndpoint extends AdminGrpc.AdminImplBase {
@@ -33,9 +34,9 @@ final class AdminEndpoint extends AdminGrpc.AdminImplBase {
         Semaphore streamEvents = new Semaphore(0);
         stream.setOnReadyHandler(streamEvents::release);
         stream.setOnCancelHandler(streamEvents::release);
-        Thread thread = new Thread(() -> upload(request, stream, streamEvents), "ldfi-copy");
-        thread.setDaemon(true);
-        thread.start();
+        Threads.createFactory("copy")
+                .newThread(() -> upload(request, stream, streamEvents))
+                .start();
     }
 
     private void upload(CopyRequest request, ServerCallStreamObserver<LogPart> stream, Semaphore streamEvents) {

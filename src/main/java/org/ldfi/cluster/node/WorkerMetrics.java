@@ -5,12 +5,9 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.ldfi.campaign.ForwardingWorkerService;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.WorkerService;
-import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.campaign.proto.DefinitionRequest;
-import org.ldfi.campaign.proto.LeaveReply;
-import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.ReportReply;
@@ -40,10 +37,10 @@ final class WorkerMetrics implements AutoCloseable {
     }
 
     WorkerService measure(WorkerService delegate) {
-        return new WorkerService() {
+        return new ForwardingWorkerService(delegate) {
             @Override
             public CompletableFuture<PollReply> poll(PollRequest request) {
-                CompletableFuture<PollReply> reply = delegate.poll(request);
+                CompletableFuture<PollReply> reply = super.poll(request);
                 Futures.observe(reply, (value, failure) -> {
                     if (failure == null) {
                         answerNanos = System.nanoTime();
@@ -54,17 +51,7 @@ final class WorkerMetrics implements AutoCloseable {
 
             @Override
             public CompletableFuture<ReportReply> report(ReportRequest request) {
-                return reports.measure(() -> delegate.report(request));
-            }
-
-            @Override
-            public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-                return delegate.getDefinition(request);
-            }
-
-            @Override
-            public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
-                return delegate.leave(request);
+                return reports.measure(() -> super.report(request));
             }
         };
     }

@@ -6,6 +6,7 @@ import java.util.concurrent.Executors;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.ldfi.cluster.proto.Phase;
+import org.ldfi.cluster.thread.Threads;
 
 /**
  * Replaces the connections of Ratis to a peer that is reachable again. They have no keepalive, so the backoff of TCP and
@@ -21,7 +22,7 @@ final class Reconnector implements AutoCloseable {
 
     private final RaftServer.Division division;
     private final PeerMonitor monitor;
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(Daemons.createFactory("reconnect"));
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(Threads.createFactory("reconnect"));
     private int silentCheckCount;
 
     Reconnector(RaftServer.Division division, PeerMonitor monitor) {

@@ -36,6 +36,7 @@ import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.rpc.Rpc;
 import org.ldfi.cluster.store.LogPositions;
+import org.ldfi.cluster.thread.Threads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,8 +59,8 @@ public final class Replica implements Closeable {
     private final List<PeerMonitor> monitors;
     private final List<Reconnector> reconnectors;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final ExecutorService appender = Executors.newSingleThreadExecutor(Daemons.createFactory("append"));
-    private final ExecutorService requestExecutor = Executors.newSingleThreadExecutor(Daemons.createFactory("raft"));
+    private final ExecutorService appender = Executors.newSingleThreadExecutor(Threads.createFactory("append"));
+    private final ExecutorService requestExecutor = Executors.newSingleThreadExecutor(Threads.createFactory("raft"));
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
     private final StallDetector leaderStall = new StallDetector(MAX_LEADER_STALL_CHECK_COUNT);
@@ -276,7 +277,7 @@ public final class Replica implements Closeable {
         } finally {
             stateMachine.stopLeading();
             stateMachine.close();
-            Daemons.interruptAndAwait(requestExecutor);
+            Threads.interruptAndAwait(requestExecutor);
         }
     }
 }

@@ -15,6 +15,7 @@ import org.ldfi.campaign.LogStateMachine;
 import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.store.LogPositions;
 import org.ldfi.cluster.store.SnapshotFiles;
+import org.ldfi.cluster.thread.Threads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotWriter extends SimpleStateMachineStorage implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
 
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(Daemons.createFactory("snapshot"));
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(Threads.createFactory("snapshot"));
     private final AtomicBoolean hasNewSnapshot = new AtomicBoolean();
     private volatile long latestSnapshotBytes;
 
@@ -79,6 +80,6 @@ final class SnapshotWriter extends SimpleStateMachineStorage implements AutoClos
 
     @Override
     public void close() {
-        Daemons.interruptAndAwait(executor);
+        Threads.interruptAndAwait(executor);
     }
 }

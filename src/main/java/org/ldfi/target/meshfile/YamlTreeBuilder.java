@@ -59,7 +59,9 @@ public final class YamlTreeBuilder {
                     .map(mark -> " (" + exception.getContext() + " on line " + (mark.getLine() + firstLine) + ")")
                     .orElse("");
             throw new InputException(
-                    sourceName + ":" + line + ": malformed YAML: " + exception.getProblem() + context, exception);
+                    sourceName + ":" + line + ": malformed YAML: " + exception.getProblem() + context
+                            + formatHint(text, line - firstLine),
+                    exception);
         } catch (ReaderException exception) {
             int offset = Math.max(0, text.indexOf(exception.getCodePoint()));
             long line = text.chars()
@@ -77,6 +79,20 @@ public final class YamlTreeBuilder {
                     sourceName + ":" + (reader.getLine() + firstLine) + ": malformed YAML: " + exception.getMessage(),
                     exception);
         }
+    }
+
+    /** Names two causes that the parser reports as something else, and often one line late. */
+    private static String formatHint(String text, int lineIndex) {
+        List<String> lines = text.lines()
+                .limit(lineIndex + 1L)
+                .skip(Math.max(0, lineIndex - 1))
+                .toList();
+        if (lines.stream().anyMatch(line -> line.contains("\u00A0"))) {
+            return "; this line or the previous one holds a no-break space (U+00A0)";
+        }
+        return lines.stream().anyMatch(line -> line.strip().startsWith("//"))
+                ? "; a comment starts with #, not //"
+                : "";
     }
 
     private YamlNode readDocument() {

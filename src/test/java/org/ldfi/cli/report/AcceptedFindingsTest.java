@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.model.InputException;
@@ -47,7 +48,7 @@ class AcceptedFindingsTest {
     void expiredAcceptanceFailsTheBuildAgain() {
         Run run = campaigns.run("first", MESH);
 
-        Campaigns.Invocation report = execute("report", run.path(), "--accepted", acceptAll(run, "2001-01-01"));
+        CommandResult report = execute("report", run.path(), "--accepted", acceptAll(run, "2001-01-01"));
 
         assertThat(report.exitCode()).isEqualTo(ExitCode.FINDINGS);
         assertThat(report.out()).contains("acceptance expired on 2001-01-01");

@@ -3,16 +3,14 @@ package org.ldfi.cli.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
-import org.ldfi.cli.Main;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
@@ -22,9 +20,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs commands in this process, with their files in one temporary directory. */
 record Campaigns(Path root) {
-    record Invocation(int exitCode, String out, String err) {}
-
-    record Run(Path path, Invocation invocation) {
+    record Run(Path path, CommandResult invocation) {
         CampaignResult readResult() {
             return CampaignDirectory.open(path).readResult();
         }
@@ -50,13 +46,10 @@ record Campaigns(Path root) {
         }
     }
 
-    static Invocation execute(Object... arguments) {
-        StringWriter out = new StringWriter();
-        StringWriter err = new StringWriter();
-        String[] words = Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new);
-        int exitCode = Main.execute(new PrintWriter(out), new PrintWriter(err), words);
-        assertThat(exitCode).as(err.toString()).isNotEqualTo(ExitCode.INTERNAL_ERROR);
-        return new Invocation(exitCode, out.toString(), err.toString());
+    static CommandResult execute(Object... arguments) {
+        CommandResult result = CommandResult.runLdfi(arguments);
+        assertThat(result.exitCode()).as(result.err()).isNotEqualTo(ExitCode.INTERNAL_ERROR);
+        return result;
     }
 
     Run run(String name, Object... arguments) {

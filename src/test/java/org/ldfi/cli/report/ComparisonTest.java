@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.mesh.generator.HostileMeshGenerator;
@@ -69,7 +70,7 @@ class ComparisonTest {
                 .hasSize(before.readResult().findings().size() - 1);
         assertThat(after.readPageData().at("/entries/0/change/status").asString())
                 .isEqualTo("new");
-        Campaigns.Invocation comparison = execute("compare", before.path(), after.path());
+        CommandResult comparison = execute("compare", before.path(), after.path());
         assertThat(comparison.exitCode()).isEqualTo(ExitCode.FINDINGS);
         assertThat(comparison.out()).contains("1 new, ", " 0 unknown, 1 resolved");
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.mesh.generator.HostileMeshGenerator;
@@ -124,7 +125,7 @@ class StoryTest {
         String id = run.readResult().findings().get(0).id();
         Files.delete(run.path().resolve("stories.json"));
 
-        Campaigns.Invocation show = execute("show", run.path(), id);
+        CommandResult show = execute("show", run.path(), id);
 
         assertThat(show.exitCode()).isEqualTo(ExitCode.OK);
         assertThat(show.out()).contains(" is down", "trace is unavailable");

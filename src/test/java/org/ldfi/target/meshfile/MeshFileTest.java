@@ -102,6 +102,14 @@ class MeshFileTest {
     }
 
     @Test
+    void syntaxErrorNamesANoBreakSpaceOrASlashComment() {
+        assertThatThrownBy(() -> MeshFile.parse("version:\u00A01\nentry: {call: a.b}\n", "mesh.yaml"))
+                .hasMessageContaining("no-break space");
+        assertThatThrownBy(() -> MeshFile.parse("// checkout\nversion: 1\n", "mesh.yaml"))
+                .hasMessageContaining("a comment starts with #");
+    }
+
+    @Test
     void malformedDocumentIsRefused() {
         String valid = createMesh("increment: c");
 

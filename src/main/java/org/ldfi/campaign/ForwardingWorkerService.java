@@ -1,0 +1,40 @@
+package org.ldfi.campaign;
+
+import java.util.concurrent.CompletableFuture;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.LeaveReply;
+import org.ldfi.campaign.proto.LeaveRequest;
+import org.ldfi.campaign.proto.PollReply;
+import org.ldfi.campaign.proto.PollRequest;
+import org.ldfi.campaign.proto.ReportReply;
+import org.ldfi.campaign.proto.ReportRequest;
+
+/** Passes every call to another service. A subclass overrides the calls that it observes. */
+public abstract class ForwardingWorkerService implements WorkerService {
+    private final WorkerService delegate;
+
+    protected ForwardingWorkerService(WorkerService delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public CompletableFuture<PollReply> poll(PollRequest request) {
+        return delegate.poll(request);
+    }
+
+    @Override
+    public CompletableFuture<ReportReply> report(ReportRequest request) {
+        return delegate.report(request);
+    }
+
+    @Override
+    public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
+        return delegate.getDefinition(request);
+    }
+
+    @Override
+    public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
+        return delegate.leave(request);
+    }
+}

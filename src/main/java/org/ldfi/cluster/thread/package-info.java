@@ -1,0 +1,2 @@
+/** The daemon threads of coordinators and workers. */
+package org.ldfi.cluster.thread;
