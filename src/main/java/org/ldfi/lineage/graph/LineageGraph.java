@@ -175,7 +175,7 @@ public final class LineageGraph {
             int instance = faultKinds.stream().anyMatch(FaultKind::isMidRunCrash)
                     ? variables.intern(new Instance(rpc.instance()))
                     : -1;
-            return new Child.Rpc(spec, rpcNames.intern(spec.name()), handler, refusing, blocking, instance);
+            return new Child.Rpc(spec, internRpcName(spec.name()), handler, refusing, blocking, instance);
         } else if (kind instanceof SpanKind.Deadline deadline) {
             Child operand = linkChild(owner, scope.enter(spec), spec.operands().get(0));
             return new Child.Deadline(spec, deadline.timeoutMs(), operand);
@@ -188,6 +188,11 @@ public final class LineageGraph {
             return new Child.CounterTest(spec, counter, test);
         }
         return new Child.AttributeTest(spec, variables.intern(kind));
+    }
+
+    private int internRpcName(String name) {
+        SiteTree.splitName(name).forEach(rpcNames::intern);
+        return rpcNames.intern(name);
     }
 
     private int[] internFaults(Fault... faults) {
@@ -242,7 +247,8 @@ public final class LineageGraph {
             if (rpc.instanceVariable >= 0) {
                 Bits.set(rule.variables, rpc.instanceVariable, true);
             }
-            rule.rpcNameMask |= 1L << rpc.nameId;
+            rule.rpcNameMask |=
+                    1L << rpcNames.findId(SiteTree.splitName(rpc.spec.name()).get(0));
             rule.contextual |= rpc.kind.input() == null && rpc.handler.rule.contextual;
         } else if (child instanceof Child.Deadline deadline) {
             summarizeChild(rule, deadline.operand, summarized);

@@ -18,7 +18,7 @@ public final class Rule {
     public @Nullable State initialState;
     /** The variables that occur in this rule or below it. */
     long[] variables = {};
-    /** Bit {@code nameId % 64} is set for each rpc that this rule starts, directly or through nested rules. */
+    /** Bit {@code nameId % 64} is set for the first path segment of each rpc of this rule or its nested rules. */
     long rpcNameMask;
     /** Whether the behaviour depends on the history of the enclosing spans. */
     public boolean contextual;

@@ -48,10 +48,24 @@ public final class SiteTree {
         }
         Site child = parent.children.get(nameId);
         if (child == null) {
-            child = createChild(parent, nameId);
+            List<String> segments = splitName(graph.getRpcNames().getValues().get(nameId));
+            child = segments.size() == 1 ? createChild(parent, nameId) : getDescendant(parent, segments);
             parent.children.put(nameId, child);
         }
         return child;
+    }
+
+    /** The rpc {@code a/b} has the same path as the rpc {@code b} below {@code a}, so it must have the same site. */
+    static List<String> splitName(String name) {
+        return name.indexOf('/') < 0 || name.startsWith(STEP_PREFIX) ? List.of(name) : List.of(name.split("/", -1));
+    }
+
+    private Site getDescendant(Site parent, List<String> segments) {
+        Site site = parent;
+        for (String segment : segments) {
+            site = getChild(site, graph.getRpcNames().findId(segment));
+        }
+        return site;
     }
 
     /** Returns the site that lies below {@code to} as {@code site} lies at or below {@code from}, or else {@code site}. */

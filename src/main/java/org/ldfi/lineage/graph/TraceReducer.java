@@ -43,6 +43,7 @@ final class TraceReducer {
         return reducer.fragment;
     }
 
+    /** {@code lacksInput} marks a handler without {@code input} and all spans nested in it, which may read its message. */
     private void reduceRule(TraceNode span, RuleScope scope, long context, boolean lacksInput) {
         boolean isTombstone = InjectionPoints.isTombstone(span);
         if (isTombstone && crashedSteps.contains(span)) {
@@ -52,7 +53,7 @@ final class TraceReducer {
             if (isTombstone) {
                 throw new BrokenPromiseException("the guarded search does not derive a crash inside an opaque span");
             }
-            reduceOpaqueRule(span, scope, context);
+            reduceOpaqueRule(span, scope, context, lacksInput);
             return;
         }
         List<TraceNode> children = span.getChildren();
@@ -76,7 +77,7 @@ final class TraceReducer {
             guard = 0;
             for (ChildSpec spec : specs) {
                 TraceNode child = children.get(first++);
-                reduceChild(child, spec, scope, State.extendContext(context, sourceKey, stage));
+                reduceChild(child, spec, scope, State.extendContext(context, sourceKey, stage), false);
                 guard += Keys.getGuardTerm(spec.getSlotKey(), Keys.hashText(child.getResult()));
                 stageStartMs = Math.max(stageStartMs, SemanticsCheck.getEndMs(child));
             }
@@ -97,7 +98,7 @@ final class TraceReducer {
      * An opaque span may depend on when its children end. Whatever it does at some time can only depend on children
      * that started earlier, so it is a rule with one child in each state and that child's duration in the guard.
      */
-    private void reduceOpaqueRule(TraceNode span, RuleScope scope, long context) {
+    private void reduceOpaqueRule(TraceNode span, RuleScope scope, long context, boolean lacksInput) {
         List<TraceNode> children = new ArrayList<>(span.getChildren());
         children.sort(CAUSAL_ORDER);
         long sourceKey = addAlternative(span, 0, scope.key(), new Action.SelectByContext());
@@ -115,7 +116,7 @@ final class TraceReducer {
             ChildSpec spec = describeChild(child, span.getStartMs());
             Action stage = new Action.Stage(child.getStage(), List.of(spec), new Action.Timing(pastKey, previousEndMs));
             sourceKey = addAlternative(span, sourceKey, guard, stage);
-            reduceChild(child, spec, scope, State.extendContext(context, sourceKey, stage));
+            reduceChild(child, spec, scope, State.extendContext(context, sourceKey, stage), lacksInput);
             guard = Keys.getGuardTerm(spec.getSlotKey(), Keys.hashText(child.getResult()))
                     + (child.getEndMs() - child.getStartMs());
             guards[index] = guard;
@@ -129,22 +130,21 @@ final class TraceReducer {
             ChildSpec spec = describeChild(child, span.getStartMs());
             Action stage = new Action.Stage(child.getStage(), List.of(spec), null);
             long branchKey = addAlternative(span, raceKey, RaceTally.getGuard(child.getName()), stage);
-            reduceChild(child, spec, scope, State.extendContext(context, branchKey, stage));
+            reduceChild(child, spec, scope, State.extendContext(context, branchKey, stage), false);
         }
     }
 
-    private void reduceChild(TraceNode span, ChildSpec spec, RuleScope scope, long context) {
-        if (spec.kind() instanceof SpanKind.Internal) {
-            reduceRule(span, scope.enter(spec), context, false);
+    private void reduceChild(TraceNode span, ChildSpec spec, RuleScope scope, long context, boolean lacksInput) {
+        if (spec.kind() instanceof SpanKind.Internal || (lacksInput && spec.kind() instanceof SpanKind.Race)) {
+            reduceRule(span, scope.enter(spec), context, lacksInput);
         } else if (spec.kind() instanceof SpanKind.Rpc rpc) {
-            boolean lacksInput = rpc.input() == null;
             for (TraceNode handler : span.getChildren()) {
-                reduceRule(handler, scope.enter(spec), lacksInput ? context : 0, lacksInput);
+                reduceRule(handler, scope.enter(spec), rpc.input() == null ? context : 0, rpc.input() == null);
             }
         } else if (spec.kind() instanceof SpanKind.Race race) {
             reduceRace(span, race, scope.enter(spec), context);
         } else if (spec.kind() instanceof SpanKind.Deadline) {
-            reduceChild(span.getChildren().get(0), spec.operands().get(0), scope.enter(spec), context);
+            reduceChild(span.getChildren().get(0), spec.operands().get(0), scope.enter(spec), context, lacksInput);
         }
     }
 
