@@ -12,6 +12,9 @@ public final class Derivation {
     /** A time after every event. */
     public static final long NEVER_MS = Long.MAX_VALUE / 4;
 
+    /** Derivations share subtrees, so nested retries can describe a run that is exponentially larger than the heap. */
+    private static final int MAX_HYPOTHESIS_COUNT = 10_000_000;
+
     private static final Step[] NO_STEPS = {};
 
     /**
@@ -115,6 +118,10 @@ public final class Derivation {
             }
         }
         if (hypothesis != null) {
+            if (hypotheses.size() == MAX_HYPOTHESIS_COUNT) {
+                throw new IllegalStateException("a derived run exceeds the limit of " + MAX_HYPOTHESIS_COUNT
+                        + " unobserved alternatives, because nested retries multiply the number of attempts");
+            }
             hypotheses.add(new Hypothesis(hypothesis.key, hypothesis.rule, startMs + hypothesis.timeMs));
         }
     }
