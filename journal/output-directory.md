@@ -29,3 +29,19 @@ which is asked again because it may have retracted the verdict.
 
 For a command, a finished result is printed only if one fault-free run reports the pinned version. Comparing that run's evidence
 instead was rejected: a fix to error handling does not change the fault-free trace.
+
+## Damaged files
+
+A `failing-sets.jsonl` that was cut at a line end parsed without error, so `fault-sets` would print a shorter list and exit with 0.
+
+| option | why not |
+| --- | --- |
+| A line count in each file | It finds truncation, and not a changed digit or a damaged `lineage.bin`. |
+| Checksums inside `result.json` | Every read would parse all findings first, and the public schema would hold storage details. |
+| `checksums.json`, CRC-32C | Chosen. `result.json` is not covered, so that people may edit it; its reader refuses misplaced nulls instead. |
+
+## Fuzzing
+
+Seeded mutation of each input, passed on to the code that consumes it, found two defects that the readers' own tests had not.
+Both needed the search behind the reader: a root span whose id was the value for "no parent" was its own child, and an unpaired
+surrogate in a span name changed a rule's key when the log encoded it. Mutating the parsers alone found nothing.
