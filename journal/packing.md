@@ -14,6 +14,7 @@ hypotheses, and needs 12,257 experiments with one witness in each.
 | The same, with a span for each attempt | 1,111 | 10 | |
 | **Each pack tries the queue until 48 witnesses are rejected** | 1,138 | 11 | The second round's jobs fell from 19 to 15 CPU seconds: the scenario and the counter history stay in place. |
 | The same for a slow target: one wave a round, searches from the fourth round on, the audit and confirmations in the last rounds | 1,272 | 9 | Costs about twice the solver time, on workers that would be idle. |
+| The same, with a proof and an enumeration beside each late round, and single faults that reach the client run alone | 1,270 to 1,320 | 8 to 9 | On 200 machines the row above took 12 rounds, the last four for 16 experiments. The first finding moves from round 5 to 4. |
 
 All sizes are gathered at once, smallest witness first. Gathering size by size would repeat the chain of retries for each size.
 

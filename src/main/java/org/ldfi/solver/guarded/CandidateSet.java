@@ -40,7 +40,7 @@ final class CandidateSet {
     void recordBlocking(int classIndex) {
         if (blocking == null) {
             blocking = new Candidate(
-                    classIndex, new IntArrayList(workspace.scenario.getInjectedFaults()), LongList.of(), false);
+                    classIndex, new IntArrayList(workspace.scenario.getInjectedFaults()), LongList.of(), false, false);
         }
     }
 
@@ -91,7 +91,10 @@ final class CandidateSet {
                 classIndex,
                 faults,
                 claims,
-                hypotheses.stream().anyMatch(hypothesis -> followsRequest(hypothesis.rule()))));
+                hypotheses.stream().anyMatch(hypothesis -> followsRequest(hypothesis.rule())),
+                faults.size() == 1
+                        && hypotheses.stream()
+                                .anyMatch(hypothesis -> hypothesis.rule().getHandler() == workspace.graph.getRoot())));
     }
 
     private boolean followsRequest(Rule rule) {

@@ -42,6 +42,9 @@ public final class GuardedStrategy implements Strategy {
     private final JobPlanner planner;
     private final FailureReporter reporter;
     private final List<JobBatch> batches = new ArrayList<>();
+    /** The batches that the next round does not wait for. */
+    private final List<JobBatch> optionalBatches = new ArrayList<>();
+
     private final Set<Experiment> awaitedRuns = new HashSet<>();
     private final Map<Experiment, Integer> auditSizesByRun = new HashMap<>();
 
@@ -166,6 +169,11 @@ public final class GuardedStrategy implements Strategy {
     }
 
     private void startRoundIfIdle() {
+        if (awaitedRuns.isEmpty()) {
+            optionalBatches.forEach(JobBatch::cancelJobs);
+            batches.removeAll(optionalBatches);
+            optionalBatches.clear();
+        }
         if (stopped || !awaitedRuns.isEmpty() || !batches.isEmpty() || enumeratedSize == options.maxFaults()) {
             return;
         }
@@ -197,7 +205,9 @@ public final class GuardedStrategy implements Strategy {
     private void completeNextSize() {
         int size = enumeratedSize + 1;
         if (size > options.maxFaults()
-                || batches.stream().anyMatch(open -> open.getKind() == JobKind.PROVE || open.isFinal())) {
+                || batches.stream()
+                        .anyMatch(open ->
+                                (open.getKind() == JobKind.PROVE && open.getSize() == size) || open.isFinal())) {
             return;
         }
         if (determinedSize >= size) {
@@ -228,7 +238,9 @@ public final class GuardedStrategy implements Strategy {
             completeNextSize();
         } else if (batch.getKind() == JobKind.PROVE) {
             // A derived failure whose subsets pass is minimal whatever else is open, so it need not wait.
-            openBatch(JobKind.ENUMERATE, batch.getSize());
+            if (!optionalBatches.contains(batch)) {
+                openBatch(JobKind.ENUMERATE, batch.getSize());
+            }
         } else if (roundRunCount == 0 && !ledger.hasUnpublishedResult()) {
             fallBack("a fault set that has run cannot be derived from its own evidence");
         } else {
@@ -247,19 +259,32 @@ public final class GuardedStrategy implements Strategy {
         }
     }
 
-    /** The last rounds leave workers idle. The audit and the confirmations can run there, not in a round of their own. */
+    /**
+     * The last rounds leave workers idle. The audit and the confirmations can run there, not in a round of their own,
+     * and a proof may show that the witnesses still running are not needed.
+     */
     private void useIdleWorkers() {
-        int spareCount = options.workerCount() - roundRunCount;
-        if (planner.isRoundExpensive()
-                && gatheredSize == options.maxFaults()
-                && auditedSize < gatheredSize
-                && candidateCount < options.workerCount()
-                && spareCount > options.auditCount()) {
-            openAudit(gatheredSize);
-            for (int size = enumeratedSize + 2; size <= gatheredSize; size++) {
-                openBatch(JobKind.ENUMERATE, size);
-            }
+        if (!planner.isRoundExpensive()
+                || gatheredSize < options.maxFaults()
+                || candidateCount >= options.workerCount()) {
+            return;
         }
+        // The audits of the smaller sizes and the confirmations need workers too.
+        if (options.workerCount() - roundRunCount > options.auditCount() * 3 / 2) {
+            openAudit(gatheredSize);
+        }
+        for (int size = enumeratedSize + 2; size <= gatheredSize; size++) {
+            openOptionalBatch(JobKind.ENUMERATE, size);
+        }
+        if (planner.shouldPack()) {
+            openOptionalBatch(JobKind.PROVE, gatheredSize);
+        }
+    }
+
+    private void openOptionalBatch(JobKind kind, int size) {
+        JobBatch batch = planner.openBatch(kind, size, false);
+        batches.add(batch);
+        optionalBatches.add(batch);
     }
 
     private void requestProposedRuns(JobBatch batch, JobAnswer answer) {

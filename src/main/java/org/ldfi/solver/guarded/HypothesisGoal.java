@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
@@ -46,13 +47,13 @@ final class HypothesisGoal implements Goal {
         candidateLimit = limit;
     }
 
-    /** Searches the job's rules, and returns the keys of those for which it reached the work limit. */
-    static LongList searchRules(Workspace workspace, Job job, CandidateSet candidates) {
+    /** Searches the job's selected rules, and returns the keys of those for which it reached the work limit. */
+    static LongList searchRules(Workspace workspace, Job job, CandidateSet candidates, Predicate<Rule> isSelected) {
         LongList unfinishedKeys = new LongArrayList();
         Site detachedSite = workspace.sites.createDetachedSite();
         int limit = job.getKind() == JobKind.PROVE ? 1 : Integer.MAX_VALUE;
         for (Rule rule : workspace.graph.getRules()) {
-            if (Parts.containsRule(job, rule)) {
+            if (Parts.containsRule(job, rule) && isSelected.test(rule)) {
                 HypothesisGoal goal = new HypothesisGoal(workspace, rule, detachedSite, candidates, limit);
                 workspace.scenario.replaceInjected(IntList.of());
                 workspace.selectClasses(workspace.getAllClasses());

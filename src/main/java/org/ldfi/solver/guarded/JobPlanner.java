@@ -17,11 +17,11 @@ final class JobPlanner {
     private static final double MIN_SLOW_EXPERIMENT_MS = 2000;
     private static final int MIN_WITNESSES_PER_PACK = 3;
     /** The rest of a wave is left for confirmations, audits, solver jobs and workers that fail. */
-    private static final double WAVE_SHARE = 0.88;
+    private static final double WAVE_SHARE = 0.94;
 
     private static final int SEARCH_DEFERRAL_COUNT = 160;
     private static final int SLOW_SEARCH_DEFERRAL_COUNT = 1500;
-    private static final int MANY_RULE_PARTS = 22;
+    private static final int MANY_RULE_PARTS = 23;
     private static final int LARGE_STATE_COUNT = 100_000;
 
     /** Keeps the work limit of a small graph above the cost of starting a job. */

@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,6 +20,7 @@ final class JobSolver {
     private static final double MAX_EXHAUSTIVE_WORK = 1e8;
 
     private static final double MIN_WORK_TO_PLAN = 1e6;
+    private static final double MAX_WORK_WITHOUT_LARGE_WITNESSES = 1e5;
     private static final double WORK_PER_SET = 60;
     private static final long MIN_BOUNDS_WORK = 100_000;
 
@@ -72,6 +74,7 @@ final class JobSolver {
     }
 
     private double estimateExhaustiveWork(Workspace workspace) {
+        workspace.scenario.replaceInjected(IntList.of());
         return WORK_PER_SET
                 * workspace.domain.classes().size()
                 * workspace.estimateSupersetCount(workspace.deriveRun(0), job.getSize());
@@ -114,13 +117,22 @@ final class JobSolver {
             return isFinished ? LongList.of() : LongList.of(workspace.graph.getRoot().key);
         }
         if (job.getRuleKeysCount() == 0) {
-            WitnessPlanner.planWitnesses(workspace, job, candidates);
+            // In a small space a proof is quick, and larger witnesses would only add rounds.
+            boolean isSmall = estimateExhaustiveWork(workspace) <= MAX_WORK_WITHOUT_LARGE_WITNESSES;
+            WitnessPlanner.planWitnesses(
+                    workspace, isSmall ? job.toBuilder().clearPacking().build() : job, candidates);
         }
         if (job.hasPacking()
                 && candidates.getCandidates().size() > job.getPacking().getSearchDeferralCount()) {
+            // The client's rules decide the outcome, so the first findings depend on them.
+            HypothesisGoal.searchRules(
+                    workspace,
+                    job.toBuilder().setSize(Math.min(1, job.getSize())).build(),
+                    candidates,
+                    rule -> rule.getHandler() == workspace.graph.getRoot());
             return LongList.of();
         }
-        LongList unfinishedKeys = HypothesisGoal.searchRules(workspace, job, candidates);
+        LongList unfinishedKeys = HypothesisGoal.searchRules(workspace, job, candidates, rule -> true);
         if (!unfinishedKeys.isEmpty()
                 && !job.hasPacking()
                 && job.getKind() == JobKind.GATHER

@@ -79,11 +79,12 @@ final class Packer {
         int maxCount = Math.max(packing.getMaxPackCount() / 2, packing.getMaxPackCount() - singles.size());
         int spreadCount = Math.min(packing.getPackCount(), packer.queue.size() / packing.getMinWitnessCount());
         packer.fillPacks(Math.min(spreadCount, maxCount), maxCount);
-        return Stream.concat(packer.packs.stream(), singles.stream()).toList();
+        return Stream.concat(singles.stream(), packer.packs.stream()).toList();
     }
 
     private boolean mustRunAlone(Candidate candidate) {
         return candidate.claims().isEmpty()
+                || candidate.decidesOutcome()
                 || candidate.claims().longStream().anyMatch(key -> workspace.incompleteRuns.getPackLimit(key) <= 1);
     }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Child;
@@ -49,9 +50,9 @@ record Route(
     /**
      * Continues with the runs of {@code bound}.
      *
-     * @param keepsFalseTests whether counter tests that are assumed false become assumptions too
+     * @param isNeeded whether the route depends on a counter test that is assumed false
      */
-    Route extend(Bound bound, SiteTree sites, boolean keepsFalseTests) {
+    Route extend(Bound bound, SiteTree sites, Predicate<Child> isNeeded) {
         Choices choices = Choices.resolve(bound.getWitness(), site, sites);
         // If the spans named different faults, the bound knows one that acts in all of them.
         IntList shared = bound.getSharedCount() == 1 && choices.sharedFaults().size() > 1
@@ -59,7 +60,9 @@ record Route(
                 : choices.sharedFaults();
         List<TestResult> extended = new ArrayList<>(assumptions);
         for (TestResult assumption : choices.assumptions()) {
-            if (keepsFalseTests || assumption.result() || assumption.test() instanceof Child.AttributeTest) {
+            if (isNeeded.test(assumption.test())
+                    || assumption.result()
+                    || assumption.test() instanceof Child.AttributeTest) {
                 extended.add(assumption);
             }
         }

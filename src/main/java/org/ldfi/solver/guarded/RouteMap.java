@@ -127,7 +127,7 @@ final class RouteMap {
                         if (isProposed.test(entry.rule(), key)
                                 && entry.costs().combine(bounds, size).isPossible()) {
                             proposals.add(new Proposal(
-                                    key, entry.route().extend(findCheapest(bounds), workspace.sites, true)));
+                                    key, entry.route().extend(findCheapest(bounds), workspace.sites, test -> true)));
                         }
                     }
                 });
@@ -137,7 +137,8 @@ final class RouteMap {
                         .extend(
                                 start.cheapest(),
                                 workspace.sites,
-                                start.cheapest().getCost() > 0);
+                                test -> start.cheapest().getCost() > 0
+                                        || entry.rule().children.contains(test));
                 addEntries(
                         key.child(),
                         start,
