@@ -17,6 +17,14 @@
     </file>
   </files>
   <fileSets>
+    <!-- A link to bin/ldfi, so that the docs' commands and the examples work as in a checkout. -->
+    <fileSet>
+      <directory>packaging</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>ldfi</include>
+      </includes>
+    </fileSet>
     <fileSet>
       <includes>
         <include>README.md</include>

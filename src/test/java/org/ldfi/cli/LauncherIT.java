@@ -131,6 +131,8 @@ class LauncherIT {
                 .assertExitCode(ExitCode.FINDINGS);
 
         assertThat(shell.runCommand("ldfi fault-sets output").out()).isEqualTo(readExpectedSets("example"));
+        shell.runCommand("cd 'un packed' && ./ldfi validate examples/example.yaml")
+                .assertExitCode(ExitCode.OK);
         shell.runCommand("mkdir only-java && ln -s \"$(command -v java)\" only-java")
                 .assertExitCode(0);
         assertThat(shell.runCommand("PATH=$PWD/only-java ./ldfi --version").out())
