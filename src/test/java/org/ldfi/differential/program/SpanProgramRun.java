@@ -145,7 +145,10 @@ final class SpanProgramRun {
         long tailMs = Math.max(0, decide(body.salt() - 3, history, 8) - 4);
         boolean isLost = body.losesEvidence() && decide(body.salt() - 4, history, 6) == 0;
         SpanKind kind = new SpanKind.Internal(input, body.opaque());
-        return new Subtree(name, kind, startMs, nowMs + tailMs, result, children, isLost);
+        // A race may abandon its children, but starts none after its own end.
+        long endMs =
+                children.stream().mapToLong(child -> child.span().startMs()).reduce(nowMs + tailMs, Math::max);
+        return new Subtree(name, kind, startMs, endMs, result, children, isLost);
     }
 
     private Subtree runNode(Node node, int choice, Frame frame, long startMs) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpanProgramTest {
     private static final long FIRST_SEED = Long.getLong("ldfi.programs.firstSeed", 0);
@@ -17,5 +19,12 @@ class SpanProgramTest {
                 .count();
 
         assertThat(failingCaseCount).as("cases with a failing set").isGreaterThanOrEqualTo(CASE_COUNT / 2);
+    }
+
+    /** Nested spans that read a message without input, and slashes in rpc names. */
+    @ParameterizedTest
+    @ValueSource(longs = {268, 834, 3796, 5038})
+    void guardedSearchEqualsTheOracleOnProgramsThatOnceFailed(long seed) {
+        SpanProgramCase.generateCase(seed).checkCase();
     }
 }
