@@ -2,7 +2,9 @@ package org.ldfi.campaign.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.Meshes;
@@ -122,6 +124,23 @@ class SchedulingTest {
         assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
         assertThat(summary.getStopMessage()).contains("10 workers died while running solver job");
         assertThat(cluster.workers).anyMatch(worker -> worker.getProcess().isAlive());
+    }
+
+    @Test
+    void solverJobsOfLaterRoundsGoToTheWorkersThatRanEarlierOnes() {
+        List<String> jobHosts = new ArrayList<>();
+        for (SimulatedWorker worker : cluster.workers) {
+            worker.pollListener = reply -> reply.getCampaignsList().stream()
+                    .flatMap(update -> update.getLeasesList().stream())
+                    .filter(lease -> lease.getTask().hasJob())
+                    .forEach(lease -> jobHosts.add(worker.host));
+        }
+        CampaignDefinition.Builder definition =
+                cluster.defineCampaign("guarded", Meshes.EXAMPLE, 2, SearchOptions.Mode.GUARDED);
+
+        cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(DELAY_MS)), 100 * DELAY_MS);
+
+        assertThat(Set.copyOf(jobHosts)).hasSizeLessThan(jobHosts.size() / 2);
     }
 
     private long submitFanOut(String name, int callCount) {
