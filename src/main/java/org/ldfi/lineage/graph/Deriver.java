@@ -124,6 +124,11 @@ public final class Deriver {
             state = isKnown ? successor : null;
         }
         Derivation.Step[] steps = popSteps(firstStep);
+        if (state == null && atHypothesis == AtHypothesis.STOP && rule.isOpaque() && OpaquePrefix.hasTest(steps)) {
+            OpaquePrefix.ChildDeriver children = (child, owner) ->
+                    deriveChild(child, site, owner.extendContext(context), startMs + child.spec.offsetMs());
+            return OpaquePrefix.extendRun(scenario, createUnknown(steps, hypothesis), children);
+        }
         return state != null && state.action instanceof Action.End end
                 ? new Derivation(state.result, stageStartMs + end.tailMs(), steps, hypothesis, state)
                 : createUnknown(steps, hypothesis);

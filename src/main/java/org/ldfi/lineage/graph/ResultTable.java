@@ -2,6 +2,7 @@ package org.ldfi.lineage.graph;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.ldfi.model.Results;
 
 /** The ids of the span results of one graph. */
@@ -49,5 +50,14 @@ public final class ResultTable {
     /** Returns the term that {@code child} adds to its stage's guard when it ends with the result {@code id}. */
     public long getGuardTerm(Child child, int id) {
         return Keys.getGuardTerm(child.slotKey, keys.getLong(id));
+    }
+
+    /** Returns the duration in the {@code guard} of a timed state, which is that duration plus one result's term. */
+    long decodeDurationMs(Child child, long guard) {
+        return IntStream.range(0, names.getValues().size())
+                .mapToLong(result -> guard - getGuardTerm(child, result))
+                .filter(durationMs -> durationMs >= 0)
+                .min()
+                .orElseThrow();
     }
 }

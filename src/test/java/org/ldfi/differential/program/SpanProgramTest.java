@@ -21,9 +21,9 @@ class SpanProgramTest {
         assertThat(failingCaseCount).as("cases with a failing set").isGreaterThanOrEqualTo(CASE_COUNT / 2);
     }
 
-    /** Nested spans that read a message without input, and slashes in rpc names. */
+    /** Nested spans that read a message without input, slashes in rpc names, and counters in races. */
     @ParameterizedTest
-    @ValueSource(longs = {268, 834, 3796, 5038})
+    @ValueSource(longs = {268, 834, 3796, 5038, 15943, 16741, 18961})
     void guardedSearchEqualsTheOracleOnProgramsThatOnceFailed(long seed) {
         SpanProgramCase.generateCase(seed).checkCase();
     }
