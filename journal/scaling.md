@@ -38,14 +38,15 @@ Not tried: warming the solver while a worker waits for an experiment, and more j
 ## Capacity
 
 In the whole-run search with no delay, an experiment cost a worker 6 to 15 ms, and workers were 81 to 98% busy at 21,300 results a second.
-A second run on other machines gave only 14,300, with most acknowledgements between 100 and 250 ms. The search keeps 4,096 tasks open, so
-the rate is at most 4,096 divided by the time from a task's opening to its commit; the cause of that run's longer commits was not found.
+Two later runs of one commit, on different machines, gave 14,300 and 25,400. In the slow one an acknowledgement took 175 ms in the median,
+and a sampled worker was 67% busy. The search keeps 4,096 tasks open, so the rate is at most 4,096 divided by the time from a task's
+opening to its commit. We suspect that leader's machine, but did not isolate the cause.
 The first 20 s of a run, and of a new leader, reach about half the rate while the JVM compiles.
 
 A profile of the leader had half its samples in gRPC's I/O threads, at about 4,500 reports and as many polls a second. `Role.fromCertificate`
 runs for every call and was 6% of the samples; caching it for each connection has not been done.
 
-With 200 ms experiments, 984 workers gave 4.85 times the results of 200, and no election.
+With 200 ms experiments, 984 workers gave 4.8 times the results of 200, and no election.
 
 ## What remains
 
