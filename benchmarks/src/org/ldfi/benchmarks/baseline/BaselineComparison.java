@@ -58,6 +58,9 @@ public final class BaselineComparison implements Callable<Integer> {
     @Option(names = "--random-seed")
     private long randomSeed = 1;
 
+    @Option(names = "--all-requests", description = "The guarded search covers all requests, not only the first.")
+    private boolean usesAllRequests;
+
     private final Map<FaultSet, String> findingIdsBySet = new HashMap<>();
     private Target target;
     private Request request;
@@ -73,7 +76,7 @@ public final class BaselineComparison implements Callable<Integer> {
         request = mesh.requests().get(0);
         System.out.println("| search | experiments | CPU seconds | minimal sets found | defects found | verdict |");
         System.out.println("| --- | --- | --- | --- | --- | --- |");
-        long guardedCount = runGuardedSearch();
+        long guardedCount = runGuardedSearch(usesAllRequests ? mesh.requests() : List.of(request));
         for (long budget : List.of(guardedCount, maxExperiments)) {
             for (int stepSize : faultsPerStep) {
                 runBaseline("random, " + stepSize + " a step", budget, runner -> {
@@ -88,8 +91,8 @@ public final class BaselineComparison implements Callable<Integer> {
         return 0;
     }
 
-    private long runGuardedSearch() throws IOException, InterruptedException {
-        SearchOptions options = new OptionsBuilder(List.of(request), maxFaults)
+    private long runGuardedSearch(List<Request> requests) throws IOException, InterruptedException {
+        SearchOptions options = new OptionsBuilder(requests, maxFaults)
                 .setPacking(SearchOptions.Packing.ON)
                 .build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
