@@ -9,10 +9,10 @@ import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Interner;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
-import org.ldfi.solver.Interner;
 
 /**
  * LDFI as Alvaro et al. applied it at Netflix (SoCC 2016). Each passing run adds one clause, its support: the injection

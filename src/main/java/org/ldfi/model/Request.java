@@ -1,5 +1,6 @@
 package org.ldfi.model;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,5 +11,15 @@ public record Request(Map<String, String> attributes) {
 
     public Request {
         attributes = Collections.unmodifiableMap(new TreeMap<>(attributes));
+    }
+
+    /** Returns the request with only the attributes named in {@code keys}, or the whole request if there are none. */
+    public Request projectAttributes(Collection<String> keys) {
+        if (keys.isEmpty()) {
+            return this;
+        }
+        Map<String, String> projected = new TreeMap<>(attributes);
+        projected.keySet().retainAll(keys);
+        return new Request(projected);
     }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Interner;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Request;
 

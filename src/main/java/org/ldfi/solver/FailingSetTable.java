@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Interner;
 
 /** The reported minimal failing sets, as rows of three ints: fault set, scope and finding. */
 final class FailingSetTable {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.ldfi.model.CodePointOrder;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Interner;
 
 /** Assigns consecutive ids to distinct fault sets, which it stores as sequences of interned faults. */
 final class FaultSetTable {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Interner;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.solver.FindingGroup.Sample;

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.ldfi.model.Interner;
 import org.ldfi.model.Request;
 
 /**
@@ -24,11 +25,7 @@ public final class RequestGroups {
         groupsByRequestIndex = new int[options.requests().size()];
         for (int index = 0; index < groupsByRequestIndex.length; index++) {
             Request request = options.requests().get(index);
-            Map<String, String> attributes = new HashMap<>(request.attributes());
-            if (!options.classBy().isEmpty()) {
-                attributes.keySet().retainAll(options.classBy());
-            }
-            int group = keys.internValue(new Request(attributes));
+            int group = keys.internValue(request.projectAttributes(options.classBy()));
             if (group == firstRequests.size()) {
                 firstRequests.add(request);
                 requestIndexesByGroup.add(new IntArrayList(1));

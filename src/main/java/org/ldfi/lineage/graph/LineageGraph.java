@@ -13,6 +13,7 @@ import org.ldfi.lineage.graph.proto.ActionMessage;
 import org.ldfi.lineage.graph.proto.Fragment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.Interner;
 import org.ldfi.model.SpanKind;
 
 /**
@@ -28,8 +29,8 @@ public final class LineageGraph {
     private final Long2ObjectMap<Rule> rulesByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<KnownPrefix> prefixesByStateKey = new Long2ObjectOpenHashMap<>();
     private final List<Rule> rules = new ArrayList<>();
-    private final Dictionary<Object> variables = new Dictionary<>();
-    private final Dictionary<String> rpcNames = new Dictionary<>();
+    private final Interner<Object> variables = new Interner<>();
+    private final Interner<String> rpcNames = new Interner<>();
     private final Map<String, Counter> countersByKey = new HashMap<>();
     private final List<Counter> counters = new ArrayList<>();
     private final ResultTable results = new ResultTable();
@@ -96,7 +97,7 @@ public final class LineageGraph {
         return variables.findId(fault);
     }
 
-    Dictionary<String> getRpcNames() {
+    Interner<String> getRpcNames() {
         return rpcNames;
     }
 
@@ -161,7 +162,7 @@ public final class LineageGraph {
         SpanKind kind = spec.kind();
         if (kind instanceof SpanKind.Internal || kind instanceof SpanKind.Race) {
             int stepNameId = scope.isStep(spec) && faultKinds.contains(FaultKind.CRASH_BEFORE)
-                    ? rpcNames.intern(FaultKind.STEP_SEPARATOR + spec.name())
+                    ? rpcNames.internValue(FaultKind.STEP_SEPARATOR + spec.name())
                     : -1;
             return new Child.Internal(spec, linkRule(owner, scope.enter(spec)), stepNameId);
         } else if (kind instanceof SpanKind.Rpc rpc) {
@@ -173,7 +174,7 @@ public final class LineageGraph {
                     ? internFaults()
                     : internFaults(new Fault(FaultKind.PARTITION, scope.service() + FaultKind.LINK_SEPARATOR + callee));
             int instance = faultKinds.stream().anyMatch(FaultKind::isMidRunCrash)
-                    ? variables.intern(new Instance(rpc.instance()))
+                    ? variables.internValue(new Instance(rpc.instance()))
                     : -1;
             return new Child.Rpc(spec, internRpcName(spec.name()), handler, refusing, blocking, instance);
         } else if (kind instanceof SpanKind.Deadline deadline) {
@@ -187,18 +188,18 @@ public final class LineageGraph {
             counter.maxThreshold = Math.max(counter.maxThreshold, test.atLeast());
             return new Child.CounterTest(spec, counter, test);
         }
-        return new Child.AttributeTest(spec, variables.intern(kind));
+        return new Child.AttributeTest(spec, variables.internValue(kind));
     }
 
     private int internRpcName(String name) {
-        SiteTree.splitName(name).forEach(rpcNames::intern);
-        return rpcNames.intern(name);
+        SiteTree.splitName(name).forEach(rpcNames::internValue);
+        return rpcNames.internValue(name);
     }
 
     private int[] internFaults(Fault... faults) {
         return Arrays.stream(faults)
                 .filter(fault -> faultKinds.contains(fault.kind()))
-                .mapToInt(variables::intern)
+                .mapToInt(variables::internValue)
                 .toArray();
     }
 
@@ -219,7 +220,7 @@ public final class LineageGraph {
 
     private Counter getOrCreateCounter(String key) {
         return countersByKey.computeIfAbsent(key, absent -> {
-            counters.add(new Counter(counters.size(), variables.intern(key)));
+            counters.add(new Counter(counters.size(), variables.internValue(key)));
             return counters.get(counters.size() - 1);
         });
     }

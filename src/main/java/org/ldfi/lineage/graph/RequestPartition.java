@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.ldfi.lineage.graph.proto.AttributeTestMessage;
 import org.ldfi.model.Request;
 import org.ldfi.model.SpanKind;
@@ -59,19 +58,12 @@ public final class RequestPartition {
     long getGraphKey(long seed, Request request, boolean traced) {
         long key = Keys.combine(seed, 0);
         if (!traced) {
-            for (Map.Entry<String, String> entry : projectRequest(request).entrySet()) {
+            for (Map.Entry<String, String> entry :
+                    request.projectAttributes(classBy).attributes().entrySet()) {
                 key = Keys.combine(Keys.combine(key, Keys.hashText(entry.getKey())), Keys.hashText(entry.getValue()));
             }
         }
         return key;
-    }
-
-    private Map<String, String> projectRequest(Request request) {
-        Map<String, String> attributes = new TreeMap<>(request.attributes());
-        if (!classBy.isEmpty()) {
-            attributes.keySet().retainAll(classBy);
-        }
-        return attributes;
     }
 
     private List<BitSet> computeClasses() {
@@ -80,7 +72,7 @@ public final class RequestPartition {
             Request request = requests.get(index);
             Object signature = attributesTraced
                     ? tests.stream().map(test -> test.matches(request)).toList()
-                    : projectRequest(request);
+                    : request.projectAttributes(classBy);
             classesBySignature
                     .computeIfAbsent(signature, absent -> new BitSet())
                     .set(index);

@@ -3,6 +3,7 @@ package org.ldfi.lineage.graph;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.ldfi.model.Interner;
 import org.ldfi.model.Results;
 
 /** The ids of the span results of one graph. */
@@ -15,7 +16,7 @@ public final class ResultTable {
     public static final int FALSE = 5;
     public static final int CRASHED = 6;
 
-    private final Dictionary<String> names = new Dictionary<>();
+    private final Interner<String> names = new Interner<>();
     private final LongArrayList keys = new LongArrayList();
 
     ResultTable() {
@@ -31,7 +32,7 @@ public final class ResultTable {
     }
 
     int intern(String result) {
-        int id = names.intern(result);
+        int id = names.internValue(result);
         if (id == keys.size()) {
             keys.add(Keys.hashText(result));
         }
@@ -44,7 +45,7 @@ public final class ResultTable {
     }
 
     public String getName(int id) {
-        return names.getValues().get(id);
+        return names.getValue(id);
     }
 
     /** Returns the term that {@code child} adds to its stage's guard when it ends with the result {@code id}. */
@@ -54,7 +55,7 @@ public final class ResultTable {
 
     /** Returns the duration in the {@code guard} of a timed state, which is that duration plus one result's term. */
     long decodeDurationMs(Child child, long guard) {
-        return IntStream.range(0, names.getValues().size())
+        return IntStream.range(0, names.size())
                 .mapToLong(result -> guard - getGuardTerm(child, result))
                 .filter(durationMs -> durationMs >= 0)
                 .min()

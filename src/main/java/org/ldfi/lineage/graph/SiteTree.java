@@ -12,6 +12,7 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Interner;
 
 /** The attempt paths that one thread has visited, and the conversion between fault numbers and faults. */
 public final class SiteTree {
@@ -23,12 +24,12 @@ public final class SiteTree {
     private final LineageGraph graph;
     private final FaultFilter filter;
     private final List<Site> sites = new ArrayList<>();
-    private final Dictionary<List<FaultFilter.Cursor>> filterStates = new Dictionary<>();
+    private final Interner<List<FaultFilter.Cursor>> filterStates = new Interner<>();
 
     SiteTree(LineageGraph graph, FaultFilter filter) {
         this.graph = graph;
         this.filter = filter;
-        sites.add(new Site(0, null, -1, filterStates.intern(createCursors(filter)), 0));
+        sites.add(new Site(0, null, -1, filterStates.internValue(createCursors(filter)), 0));
     }
 
     public Site getRoot() {
@@ -38,7 +39,7 @@ public final class SiteTree {
     /** Returns a site outside the run's tree, below which the filter's globs exclude nothing. */
     public Site createDetachedSite() {
         FaultFilter kindsOnly = new FaultFilter(filter.kinds(), List.of(), List.of());
-        sites.add(new Site(sites.size(), null, -1, filterStates.intern(createCursors(kindsOnly)), 0));
+        sites.add(new Site(sites.size(), null, -1, filterStates.internValue(createCursors(kindsOnly)), 0));
         return sites.get(sites.size() - 1);
     }
 
@@ -48,7 +49,7 @@ public final class SiteTree {
         }
         Site child = parent.children.get(nameId);
         if (child == null) {
-            List<String> segments = splitName(graph.getRpcNames().getValues().get(nameId));
+            List<String> segments = splitName(graph.getRpcNames().getValue(nameId));
             child = segments.size() == 1 ? createChild(parent, nameId) : getDescendant(parent, segments);
             parent.children.put(nameId, child);
         }
@@ -101,7 +102,7 @@ public final class SiteTree {
         }
         Deque<String> names = new ArrayDeque<>();
         for (Site site = getSite(fault); site.parent != null; site = site.parent) {
-            names.push(graph.getRpcNames().getValues().get(site.nameId));
+            names.push(graph.getRpcNames().getValue(site.nameId));
         }
         String stepName = getDrop(fault) == Site.CRASH_AT_START ? names.removeLast() : "";
         return new Fault(DROP_KINDS.get(getDrop(fault)), String.join("/", names) + stepName);
@@ -154,10 +155,10 @@ public final class SiteTree {
     }
 
     private Site createChild(Site parent, int nameId) {
-        String name = graph.getRpcNames().getValues().get(nameId);
+        String name = graph.getRpcNames().getValue(nameId);
         List<FaultFilter.Cursor> below = new ArrayList<>(2);
         int excludedDrops = 1 << Site.CRASH_AT_END | 1 << Site.CRASH_AT_START;
-        for (FaultFilter.Cursor cursor : filterStates.getValues().get(parent.filterState)) {
+        for (FaultFilter.Cursor cursor : filterStates.getValue(parent.filterState)) {
             int drop = below.size();
             // A step's name follows its path with no slash, so the last cursor adds the slash before each attempt.
             boolean needsSlash = drop == Site.CRASH_AT_START && parent.parent != null && !name.startsWith(STEP_PREFIX);
@@ -165,7 +166,7 @@ public final class SiteTree {
             excludedDrops = atEnd.isAccepted() ? excludedDrops & ~(1 << drop) : excludedDrops | 1 << drop;
             below.add(drop == Site.CRASH_AT_START ? atEnd : atEnd.advance("/"));
         }
-        sites.add(new Site(sites.size(), parent, nameId, filterStates.intern(below), excludedDrops));
+        sites.add(new Site(sites.size(), parent, nameId, filterStates.internValue(below), excludedDrops));
         return sites.get(sites.size() - 1);
     }
 

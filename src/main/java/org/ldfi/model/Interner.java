@@ -1,4 +1,4 @@
-package org.ldfi.solver;
+package org.ldfi.model;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
@@ -28,6 +28,11 @@ public final class Interner<T> {
 
     public T getValue(int id) {
         return values.get(id);
+    }
+
+    /** Returns the values, indexed by id. Callers do not change the list. */
+    public List<T> getValues() {
+        return values;
     }
 
     public int size() {
