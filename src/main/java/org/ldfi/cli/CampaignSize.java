@@ -127,12 +127,16 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
                 * (isWholeRun() ? countFaultSets() : Math.min(guardedCount, countFaultSets()));
     }
 
+    static int estimateRounds(int maxFaults, boolean isWholeRun) {
+        return maxFaults + (isWholeRun ? 1 : BASE_ROUND_COUNT);
+    }
+
     /** Describes the estimate, with its time on {@code options.workerCount()} workers if experiments are slow. */
     String describeCost(TargetSpec spec, Duration experimentDelay) {
         double experimentMs = Math.max((double) experimentDelay.toMillis(), spec.runsCommands() ? runMs : 0);
         double experimentCount = estimateExperiments();
         // No number of workers shortens a chain of dependent experiments.
-        int roundCount = options.maxFaults() + (isWholeRun() ? 1 : BASE_ROUND_COUNT);
+        int roundCount = estimateRounds(options.maxFaults(), isWholeRun());
         String text = "about " + formatEstimate(experimentCount) + " experiments"
                 + (isWholeRun()
                                 && evidence.attributesTraced()

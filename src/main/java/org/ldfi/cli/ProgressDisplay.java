@@ -15,6 +15,7 @@ import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.report.text.Formats;
+import org.ldfi.solver.SearchOptions;
 
 /** Shows a running campaign: one line that is redrawn on a terminal, and occasional plain lines elsewhere. */
 final class ProgressDisplay implements AutoCloseable {
@@ -27,6 +28,7 @@ final class ProgressDisplay implements AutoCloseable {
     private static final long MIN_PLAIN_INTERVAL_MS = 5_000;
     private static final long MAX_PLAIN_INTERVAL_MS = 300_000;
     private static final long RATE_WINDOW_MS = 120_000;
+    private static final long MIN_SHOWN_TIME_LEFT_MS = 100;
 
     private final PrintWriter err;
     private final boolean isTerminal;
@@ -92,24 +94,38 @@ final class ProgressDisplay implements AutoCloseable {
         return blocker.getReason() + (blocker.getRemedy().isEmpty() ? "" : "; " + blocker.getRemedy());
     }
 
-    /** Formats {@code current}, with the time that its open tasks need at the rates since {@code earlier}. */
+    /** Formats {@code current}, with the time left at the rates since {@code earlier}. */
     static String formatLine(CampaignSummary current, CampaignSummary earlier) {
+        return "[" + formatDuration((double) current.getElapsedMs()) + "] size " + current.getCurrentSize() + "/"
+                + current.getMaxFaults() + ", " + formatCount(current.getPendingCandidateCount(), "candidate") + ", "
+                + formatCount(current.getExperimentCount(), "experiment") + ", "
+                + formatCount(current.getConfirmedFindingCount(), "finding")
+                + formatTimeLeft(current, earlier);
+    }
+
+    private static String formatTimeLeft(CampaignSummary current, CampaignSummary earlier) {
+        boolean isGuarded = current.getSearchMode().equals(SearchOptions.Mode.GUARDED.name());
         long intervalMs = current.getElapsedMs() - earlier.getElapsedMs();
-        double remainingMs = Math.max(
+        double openWorkMs = Math.max(
                 estimateTimeMs(
-                        current.getOpenExperimentCount(),
+                        // The whole-run search opens tasks for a window of its candidates, and runs them all.
+                        Math.max(current.getOpenExperimentCount(), isGuarded ? 0 : current.getPendingCandidateCount()),
                         current.getExperimentCount() - earlier.getExperimentCount(),
                         intervalMs),
                 estimateTimeMs(
                         current.getOpenSolverJobCount(),
                         current.getSolverJobCount() - earlier.getSolverJobCount(),
                         intervalMs));
-        // Results open further tasks, so the estimate is a lower bound.
-        return "[" + formatDuration((double) current.getElapsedMs()) + "] size " + current.getCurrentSize() + "/"
-                + current.getMaxFaults() + ", " + formatCount(current.getPendingCandidateCount(), "candidate") + ", "
-                + formatCount(current.getExperimentCount(), "experiment") + ", "
-                + formatCount(current.getConfirmedFindingCount(), "finding")
-                + (remainingMs >= 100 ? ", " + formatDuration(remainingMs) + "+ left" : "");
+        long roundsLeft =
+                isGuarded ? CampaignSize.estimateRounds(current.getMaxFaults(), false) - current.getRoundCount() : 0;
+        double laterRoundsMs = estimateTimeMs(roundsLeft, current.getRoundCount(), current.getElapsedMs());
+        if (Math.max(openWorkMs, laterRoundsMs) < MIN_SHOWN_TIME_LEFT_MS) {
+            return "";
+        }
+        // Results open further tasks, so the time of the open ones is a lower bound.
+        return laterRoundsMs > openWorkMs
+                ? ", about " + formatDuration(laterRoundsMs) + " left"
+                : ", " + formatDuration(openWorkMs) + "+ left";
     }
 
     private static double estimateTimeMs(long openCount, long finishedCount, long intervalMs) {

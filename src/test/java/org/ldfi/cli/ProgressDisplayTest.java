@@ -27,6 +27,40 @@ class ProgressDisplayTest {
     }
 
     @Test
+    void timeLeftIncludesTheRoundsThatHaveNotStarted() {
+        CampaignSummary start = CampaignSummary.newBuilder()
+                .setMaxFaults(3)
+                .setSearchMode("GUARDED")
+                .build();
+        CampaignSummary.Builder current = start.toBuilder()
+                .setElapsedMs(80_000)
+                .setRoundCount(2)
+                .setExperimentCount(200)
+                .setOpenExperimentCount(100);
+
+        assertThat(ProgressDisplay.formatLine(current.build(), start)).endsWith(", about 4m40s left");
+        assertThat(ProgressDisplay.formatLine(current.setRoundCount(12).build(), start))
+                .endsWith(", 40s+ left");
+    }
+
+    @Test
+    void timeLeftOfAWholeRunSearchIncludesCandidatesWithoutATask() {
+        CampaignSummary start = CampaignSummary.newBuilder()
+                .setMaxFaults(3)
+                .setSearchMode("WHOLE_RUN")
+                .build();
+        CampaignSummary current = start.toBuilder()
+                .setElapsedMs(1_000)
+                .setRoundCount(2)
+                .setExperimentCount(100)
+                .setOpenExperimentCount(10)
+                .setPendingCandidateCount(5_000)
+                .build();
+
+        assertThat(ProgressDisplay.formatLine(current, start)).endsWith(", 50s+ left");
+    }
+
+    @Test
     void terminalDisplayRedrawsOneLineAndErasesIt() {
         try (ProgressDisplay display = new ProgressDisplay(new PrintWriter(output), true)) {
             IntStream.range(0, 3)
