@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.TraceNode;
 import org.ldfi.solver.guarded.LineageInspector;
 import org.ldfi.solver.wholerun.WholeRunWorker;
@@ -55,6 +56,18 @@ public final class SearchWorker {
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */
     public static TaskResult.Ran reduceTargetFailure(long taskId, String message, long elapsedMs) {
         return new TaskResult.Ran(taskId, EvidenceChecker.judgeTargetFailure(message), ByteString.EMPTY, elapsedMs);
+    }
+
+    /**
+     * Returns the result of a pack that passed a limit, which teaches nothing.
+     *
+     * @throws LimitExceededException {@code exception}, if the set is small enough for its outcome to be a finding
+     */
+    public TaskResult.Ran discardOversizeRun(Task.Run task, LimitExceededException exception, long elapsedMs) {
+        if (task.experiment().faults().size() <= options.maxFaults()) {
+            throw exception;
+        }
+        return reduceTargetFailure(task.id(), "the pack exceeds a limit of the target", elapsedMs);
     }
 
     /** Returns a view of a campaign's stored deltas, or nothing if it ended with the whole-run search. */

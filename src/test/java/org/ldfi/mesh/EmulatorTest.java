@@ -21,9 +21,9 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
-import org.ldfi.model.TargetException;
 import org.ldfi.oracle.ExhaustiveSearch;
 import org.ldfi.target.external.EvidenceReader;
 import org.ldfi.target.meshfile.MeshFile;
@@ -179,7 +179,7 @@ class EmulatorTest {
                 "test.yaml");
 
         assertThatThrownBy(() -> new Emulator(mesh).run(new Experiment(1, Request.EMPTY, FaultSet.EMPTY)))
-                .isInstanceOf(TargetException.class)
+                .isInstanceOf(LimitExceededException.class)
                 .hasMessageContaining("limit of " + MeshLimits.MAX_SPANS_PER_RUN + " spans");
     }
 

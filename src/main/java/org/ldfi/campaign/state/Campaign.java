@@ -189,6 +189,10 @@ public final class Campaign {
         if (task == null || failure.getKind() == FailureKind.FAILURE_KIND_INFRASTRUCTURE) {
             return;
         }
+        if (failure.getKind() == FailureKind.FAILURE_KIND_LIMIT_EXCEEDED) {
+            endCampaign(StopReason.STOP_REASON_LIMIT_EXCEEDED, failure.getMessage(), step);
+            return;
+        }
         failedAttempts.addFailure(taskId, failure);
         if (!failedAttempts.isExhausted(taskId, failure.getKind(), memberCount)) {
             return;

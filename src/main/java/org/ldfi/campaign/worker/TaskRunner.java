@@ -17,6 +17,7 @@ import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.InputException;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
@@ -86,6 +87,8 @@ final class TaskRunner {
             // A merge that failed meanwhile may have exposed half of a delta to this task.
             checkMerges();
             return report;
+        } catch (LimitExceededException exception) {
+            return toFailure(FailureKind.FAILURE_KIND_LIMIT_EXCEEDED, exception.getMessage(), false);
         } catch (RuntimeException | Error exception) {
             if (!isCancelled.getAsBoolean()) {
                 LOGGER.warn("task {} failed", task.id(), exception);
@@ -109,6 +112,8 @@ final class TaskRunner {
         Evidence evidence = null;
         try {
             evidence = loan.target().run(task.experiment());
+        } catch (LimitExceededException exception) {
+            return toReport(task, search.discardOversizeRun(task, exception, clock.getTimeMs() - startMs));
         } catch (InputException exception) {
             return toFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
         } catch (TargetException exception) {
@@ -159,7 +164,7 @@ final class TaskRunner {
                 .setTaskChecksum(SolverCodec.computeChecksum(task))
                 .build();
         if (message.getSerializedSize() > MAX_RESULT_BYTES) {
-            throw new IllegalStateException(
+            throw new LimitExceededException(
                     "the result takes " + message.getSerializedSize() + " bytes; the limit is " + MAX_RESULT_BYTES);
         }
         return TaskReport.newBuilder().setResult(message);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.LimitExceededException;
 
 /** The run of one span as lineage derives it. It is immutable, and its times count from the span's start. */
 public final class Derivation {
@@ -119,7 +120,7 @@ public final class Derivation {
         }
         if (hypothesis != null) {
             if (hypotheses.size() == MAX_HYPOTHESIS_COUNT) {
-                throw new IllegalStateException("a derived run exceeds the limit of " + MAX_HYPOTHESIS_COUNT
+                throw new LimitExceededException("a derived run exceeds the limit of " + MAX_HYPOTHESIS_COUNT
                         + " unobserved alternatives, because nested retries multiply the number of attempts");
             }
             hypotheses.add(new Hypothesis(hypothesis.key, hypothesis.rule, startMs + hypothesis.timeMs));

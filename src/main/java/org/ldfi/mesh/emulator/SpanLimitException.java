@@ -7,7 +7,7 @@ public final class SpanLimitException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     private SpanLimitException() {
-        super("the run exceeded the limit of " + MeshLimits.MAX_SPANS_PER_RUN
+        super("the emulator's limit of " + MeshLimits.MAX_SPANS_PER_RUN
                 + " spans, because nested retries multiply the number of attempts");
     }
 

@@ -9,6 +9,7 @@ import org.ldfi.mesh.service.ResponseMessage;
 import org.ldfi.mesh.service.ServiceHost;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Span;
 import org.ldfi.model.TargetException;
 
@@ -48,7 +49,8 @@ public final class VirtualNetwork extends EventQueue implements Network {
         try {
             return new VirtualNetwork(mesh, experiment, hostsFactory).runToCompletion();
         } catch (SpanLimitException exception) {
-            throw new TargetException(String.valueOf(exception.getMessage()));
+            throw new LimitExceededException(
+                    "the run of [" + experiment.faults() + "] exceeds " + exception.getMessage());
         }
     }
 

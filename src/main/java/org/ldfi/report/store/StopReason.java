@@ -7,5 +7,6 @@ public enum StopReason {
     MAX_DURATION,
     CANCELLED,
     NONDETERMINISTIC,
-    INTERNAL_ERROR
+    INTERNAL_ERROR,
+    LIMIT_EXCEEDED
 }

@@ -18,6 +18,7 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
@@ -107,6 +108,41 @@ class TargetFailureTest {
                 .setResume(true)
                 .build()));
         assertThat(cluster.awaitEnd(id, 5_000).getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+    }
+
+    @Test
+    void aSetThatExceedsALimitEndsTheCampaignAfterOneRun() {
+        target.behaviour = (run, evidence) -> {
+            if (run.experiment().equals(crashExperiment)) {
+                throw new LimitExceededException("the run is too large");
+            }
+            return evidence;
+        };
+
+        CampaignSummary summary = cluster.awaitEnd(cluster.submit(definition), 5_000);
+
+        assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_LIMIT_EXCEEDED);
+        assertThat(summary.getStopMessage()).isEqualTo("the run is too large");
+        assertThat(target.findRuns(crashExperiment)).hasSize(1);
+    }
+
+    @Test
+    void aPackThatExceedsALimitIsDiscarded() {
+        CampaignDefinition.Builder guarded = cluster.defineCampaign(
+                        "packed", Meshes.createFanOut(12), 1, SearchOptions.Mode.GUARDED)
+                .setExperimentDelayMs(100);
+        SimulatedTarget packedTarget = cluster.getTarget("packed");
+        packedTarget.behaviour = (run, evidence) -> {
+            if (run.experiment().faults().size() > 1) {
+                throw new LimitExceededException("the run is too large");
+            }
+            return evidence;
+        };
+
+        assertThat(cluster.awaitEnd(cluster.submit(guarded), 60_000).getStopReason())
+                .isEqualTo(StopReason.STOP_REASON_COMPLETE);
+        assertThat(packedTarget.runs).anyMatch(run -> run.experiment().faults().size() > 1);
     }
 
     @Test
