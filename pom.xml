@@ -211,6 +211,27 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- Writes the digest that org.ldfi.solver.SearchVersion reads. -->
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.2.0</version>
+        <executions>
+          <execution>
+            <phase>process-resources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <checksum algorithm="SHA-256" totalproperty="search.digest" forceoverwrite="true" todir="${project.build.directory}/checksums">
+                  <fileset dir="${project.basedir}" includes="pom.xml src/main/protobuf/** src/main/java/org/ldfi/model/** src/main/java/org/ldfi/lineage/** src/main/java/org/ldfi/solver/** src/main/java/org/ldfi/campaign/state/**"/>
+                </checksum>
+                <echo file="${project.build.outputDirectory}/org/ldfi/solver/search-version" message="${search.digest}"/>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-resources-plugin</artifactId>
         <version>3.3.1</version>
       </plugin>

@@ -5,7 +5,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 
 /** Compares each result with the earlier ones, to detect a target that is not deterministic or that changed. */
-final class DeterminismCheck {
+public final class DeterminismCheck {
     private final ExperimentTable experiments;
     private @Nullable String targetVersion;
 
@@ -18,9 +18,12 @@ final class DeterminismCheck {
         return targetVersion;
     }
 
-    /** Returns how {@code judgement}, a result of {@code row}, contradicts an earlier result, or null. */
+    /**
+     * Returns how {@code judgement}, a result of {@code row}, contradicts an earlier result, or null. Only the outcome of
+     * a new result is compared with an inherited one, because another version may have other reasons and digests.
+     */
     @Nullable
-    String findDisagreement(int row, Judgement judgement) {
+    String findDisagreement(int row, Judgement judgement, boolean isInherited) {
         if (judgement.nondeterminism() != null) {
             return "the target is not deterministic under " + describeExperiment(experiments.getExperiment(row)) + ": "
                     + judgement.nondeterminism();
@@ -31,11 +34,20 @@ final class DeterminismCheck {
             return "the target's version changed from '" + targetVersion + "' to '" + judgement.targetVersion()
                     + "' during the campaign";
         }
-        if (!experiments.hasResult(row) || experiments.getJudgement(row).agreesWith(judgement)) {
+        if (!experiments.isCounted(row)) {
             return null;
         }
-        return "the target is not deterministic: " + describeExperiment(experiments.getExperiment(row)) + " gave "
-                + describeJudgement(experiments.getJudgement(row)) + " and then " + describeJudgement(judgement);
+        Judgement first = experiments.getJudgement(row);
+        boolean agrees = isInherited || experiments.hasResult(row)
+                ? first.agreesWith(judgement)
+                : first.outcome() == judgement.outcome();
+        return agrees ? null : describeConflict(experiments.getExperiment(row), first, judgement);
+    }
+
+    /** Describes two results of {@code experiment} that disagree. */
+    public static String describeConflict(Experiment experiment, Judgement first, Judgement second) {
+        return "the target is not deterministic: " + describeExperiment(experiment) + " gave "
+                + describeJudgement(first) + " and then " + describeJudgement(second);
     }
 
     static String describeExperiment(Experiment experiment) {

@@ -27,6 +27,10 @@ final class ExperimentTable {
     private final IntArrayList rounds = new IntArrayList();
     private final ByteArrayList purposes = new ByteArrayList();
     private final IntArrayList countedRows = new IntArrayList();
+    private final IntArrayList countedIndexes = new IntArrayList();
+    /** Rows whose only result is from another search version. They are counted, but {@link #hasResult} is false. */
+    private final BitSet inheritedRows = new BitSet();
+
     private final BitSet repeatedRows = new BitSet();
     private final BitSet freshResultRows = new BitSet();
 
@@ -44,6 +48,7 @@ final class ExperimentTable {
         if (row == templateIds.size()) {
             templateIds.add(NO_RESULT);
             digests.add(0);
+            countedIndexes.add(NO_RESULT);
             rounds.add(round);
             purposes.add((byte) purpose.ordinal());
         }
@@ -65,7 +70,16 @@ final class ExperimentTable {
     }
 
     boolean hasResult(int row) {
-        return row != IntSequenceTable.ABSENT && templateIds.getInt(row) != NO_RESULT;
+        return isCounted(row) && !inheritedRows.get(row);
+    }
+
+    boolean isCounted(int row) {
+        return row != IntSequenceTable.ABSENT && getCountedIndex(row) != NO_RESULT;
+    }
+
+    /** Returns the index of a counted row in the order of the first results. */
+    int getCountedIndex(int row) {
+        return countedIndexes.getInt(row);
     }
 
     Judgement getJudgement(int row) {
@@ -85,11 +99,21 @@ final class ExperimentTable {
         } else {
             templateIds.set(row, templates.internValue(replaceDigest(judgement, 0)));
             digests.set(row, judgement.evidenceDigest());
-            countedRows.add(row);
+            inheritedRows.clear(row);
+            if (!isCounted(row)) {
+                countedIndexes.set(row, countedRows.size());
+                countedRows.add(row);
+            }
         }
         if (freshTarget) {
             freshResultRows.set(row);
         }
+    }
+
+    /** Counts a row that is not counted yet, with the result that another search version got for it. */
+    void inheritResult(int row, Judgement judgement) {
+        recordResult(row, judgement, false);
+        inheritedRows.set(row);
     }
 
     /** Returns whether two tasks gave the row's result, at least one of them in a fresh target. */

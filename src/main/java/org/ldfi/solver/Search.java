@@ -16,6 +16,7 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
 import org.ldfi.solver.wholerun.WholeRunStrategy;
 
 /**
@@ -48,6 +49,8 @@ public final class Search {
     public static final long UNLIMITED_EXPERIMENTS = Long.MAX_VALUE;
 
     private static final int CONFIRMATION_PRIORITY = Integer.MIN_VALUE;
+    /** A search with more experiments than this has fallen back to whole-run, where a warm start gains nothing. */
+    private static final int MAX_INHERITED_GUESS_COUNT = 50_000;
 
     private final SearchOptions options;
     private final FaultSetTable faultSets = new FaultSetTable();
@@ -74,15 +77,37 @@ public final class Search {
 
     /** Starts a search, which opens its first tasks. At most {@code maxExperiments} distinct experiments open. */
     public Search(SearchOptions options, long maxExperiments) {
-        this(options, maxExperiments, Strategies::createStrategy);
+        this(options, maxExperiments, Stream.empty());
     }
 
-    Search(SearchOptions options, long maxExperiments, BiFunction<SearchOptions, StrategyContext, Strategy> factory) {
+    /**
+     * Starts a search that continues from the experiments of another {@link SearchVersion}. They stay counted. Their
+     * lineage is not trusted, so those that are needed run again, which the budget is not charged for.
+     */
+    public Search(SearchOptions options, long maxExperiments, Stream<CountedExperiment> inherited) {
+        this(options, maxExperiments, inherited, Strategies::createStrategy);
+    }
+
+    Search(
+            SearchOptions options,
+            long maxExperiments,
+            Stream<CountedExperiment> inherited,
+            BiFunction<SearchOptions, StrategyContext, Strategy> factory) {
         this.options = options;
         this.mode = options.mode();
         this.tasks = new TaskTable(maxExperiments, options.workerCount());
         this.findings = new FindingTable(options, faultSets, experiments);
-        this.strategy = factory.apply(options, new Context());
+        inherited.forEachOrdered(this::inheritResult);
+        if (getExperimentCount() > 0) {
+            notices.add("another version of ldfi ran the first " + getExperimentCount()
+                    + " experiments; the search started again, and repeated those whose traces it needed");
+        }
+        Stream<Experiment> guesses =
+                streamExperiments(0).limit(MAX_INHERITED_GUESS_COUNT).map(CountedExperiment::experiment);
+        this.strategy = factory.apply(
+                options.withWarmStart(
+                        Stream.concat(guesses, options.warmStart().stream()).toList()),
+                new Context());
         strategy.start();
         finishStep();
     }
@@ -94,6 +119,22 @@ public final class Search {
             finishStep();
         }
         return effect;
+    }
+
+    /** Counts a result of another {@link SearchVersion}. The strategy does not learn of it. */
+    public Effect inheritResult(CountedExperiment counted) {
+        int row = experiments.internExperiment(counted.experiment(), counted.purpose(), counted.round());
+        boolean isConsistent = checkDeterminism(row, counted.judgement(), true);
+        boolean isNew = !experiments.isCounted(row);
+        if (isNew) {
+            experiments.inheritResult(row, counted.judgement());
+            tasks.chargeRow(row);
+            roundCount = Math.max(roundCount, counted.round());
+        }
+        if (!isConsistent) {
+            return Effect.CONTRADICTED;
+        }
+        return isNew ? Effect.APPLIED : Effect.IGNORED;
     }
 
     /** Changes the budget. A larger one resumes a search whose status is {@link Status#BUDGET_EXHAUSTED}. */
@@ -249,13 +290,8 @@ public final class Search {
         int row = tasks.getRow(taskId);
         Judgement judgement = ran.judgement();
         Task task = tasks.closeTask(taskId);
-        String disagreement = determinismCheck.findDisagreement(row, judgement);
-        if (disagreement != null) {
-            if (nondeterminism == null) {
-                nondeterminism = disagreement;
-                notices.add(disagreement);
-            }
-            if (!experiments.hasResult(row)) {
+        if (!checkDeterminism(row, judgement, false)) {
+            if (!experiments.isCounted(row)) {
                 experiments.recordResult(row, judgement, false);
             }
             return Effect.CONTRADICTED;
@@ -275,6 +311,16 @@ public final class Search {
             }
         }
         return Effect.APPLIED;
+    }
+
+    /** Returns whether {@code judgement} agrees with the earlier results, and records the first disagreement. */
+    private boolean checkDeterminism(int row, Judgement judgement, boolean isInherited) {
+        String disagreement = determinismCheck.findDisagreement(row, judgement, isInherited);
+        if (disagreement != null && nondeterminism == null) {
+            nondeterminism = disagreement;
+            notices.add(disagreement);
+        }
+        return disagreement == null;
     }
 
     /** Does what the strategy's calls left for the end of the step, when all its reports are known. */
@@ -342,7 +388,21 @@ public final class Search {
 
         @Override
         public @Nullable Judgement getJudgement(Experiment experiment) {
-            return experiments.findJudgement(experiment);
+            int row = experiments.findRow(experiment);
+            if (!experiments.isCounted(row)) {
+                return null;
+            }
+            // Of the inherited results, a guarded search needs the lineage and a finding needs the current cause.
+            Judgement judgement = experiments.getJudgement(row);
+            return experiments.hasResult(row)
+                            || (mode == SearchOptions.Mode.WHOLE_RUN && judgement.outcome() == Outcome.PASS)
+                    ? judgement
+                    : null;
+        }
+
+        @Override
+        public int getCountedIndex(Experiment experiment) {
+            return experiments.getCountedIndex(experiments.findRow(experiment));
         }
 
         @Override

@@ -40,4 +40,20 @@ public record SearchOptions(
         ON,
         OFF
     }
+
+    SearchOptions withWarmStart(List<Experiment> experiments) {
+        return new SearchOptions(
+                maxFaults,
+                maxCrashes,
+                seeds,
+                requests,
+                filter,
+                mode,
+                packing,
+                confirmCount,
+                auditCount,
+                classBy,
+                experiments,
+                workerCount);
+    }
 }

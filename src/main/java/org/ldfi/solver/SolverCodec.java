@@ -6,7 +6,6 @@ import com.google.protobuf.Parser;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultFilter;
@@ -83,30 +82,25 @@ public final class SolverCodec {
                 message.getWorkerCount());
     }
 
-    /** Identifies what {@code task} runs, since its id depends on the search's code. */
-    public static int computeChecksum(Task task) {
-        ByteString content = task instanceof Task.Run run
-                ? encodeExperiment(run.experiment()).toByteString()
-                : ((Task.Solve) task).job();
-        CRC32C checksum = new CRC32C();
-        content.asReadOnlyByteBufferList().forEach(checksum::update);
-        return (int) checksum.getValue();
-    }
-
     public static TaskMessage encodeTask(Task task) {
         TaskMessage.Builder builder = TaskMessage.newBuilder()
                 .setId(task.id())
                 .setPriority(task.priority())
                 .setLineageVersion(task.lineageVersion());
         if (task instanceof Task.Run run) {
-            builder.setRun(TaskMessage.Run.newBuilder()
-                    .setExperiment(encodeExperiment(run.experiment()))
-                    .setPurposeValue(run.purpose().ordinal())
-                    .setFreshTarget(run.freshTarget()));
+            builder.setRun(encodeRun(run));
         } else {
             builder.setJob(((Task.Solve) task).job());
         }
         return builder.build();
+    }
+
+    public static TaskMessage.Run encodeRun(Task.Run run) {
+        return TaskMessage.Run.newBuilder()
+                .setExperiment(encodeExperiment(run.experiment()))
+                .setPurposeValue(run.purpose().ordinal())
+                .setFreshTarget(run.freshTarget())
+                .build();
     }
 
     public static Task decodeTask(TaskMessage message) {

@@ -17,6 +17,9 @@ public interface StrategyContext {
     @Nullable
     Judgement getJudgement(Experiment experiment);
 
+    /** Returns the index of an experiment that has a result, in the order in which experiments were counted. */
+    int getCountedIndex(Experiment experiment);
+
     /** Opens a solver job at the current lineage version and returns its id. */
     long requestJob(ByteString job, int priority);
 

@@ -79,10 +79,7 @@ final class TaskTable {
                 && chargedRowCount < maxExperiments
                 && openRunCount < Math.max(workerCount, maxExperiments - chargedRowCount)) {
             Task.Run run = deferredRuns.remove();
-            if (!chargedRows.get(getRow(run.id()))) {
-                chargedRows.set(getRow(run.id()));
-                chargedRowCount++;
-            }
+            chargeRow(getRow(run.id()));
             openTask(run);
         }
         repeatedRuns.removeIf(run -> {
@@ -92,6 +89,14 @@ final class TaskTable {
             }
             return isCharged;
         });
+    }
+
+    /** Charges the budget for the experiment {@code row}, at most once. */
+    void chargeRow(int row) {
+        if (!chargedRows.get(row)) {
+            chargedRows.set(row);
+            chargedRowCount++;
+        }
     }
 
     /** Closes the task, and returns it if it was open. */

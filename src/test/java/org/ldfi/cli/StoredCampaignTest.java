@@ -11,6 +11,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.report.store.CampaignDirectory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** An output directory of format version 1, which every later release must read. See scripts/write-fixtures. */
 class StoredCampaignTest {
@@ -34,7 +37,7 @@ class StoredCampaignTest {
     }
 
     @Test
-    void versionOneLogAloneGivesTheSameResultFiles(@TempDir Path output) throws IOException {
+    void versionOneLogAloneKeepsItsExperimentsAndGivesTheSameSets(@TempDir Path output) throws IOException {
         Files.createDirectory(output.resolve("state"));
         for (String name : List.of("campaign.json", "state/log")) {
             Files.copy(STORED.resolve(name), output.resolve(name));
@@ -42,9 +45,13 @@ class StoredCampaignTest {
 
         runLdfi("run", Examples.EXAMPLE, "--max-faults", 2, "--output", output).assertExitCode(ExitCode.FINDINGS);
 
-        for (String name : List.of("experiments.jsonl", "failing-sets.jsonl", "lineage.bin")) {
-            assertThat(output.resolve(name)).hasSameBinaryContentAs(STORED.resolve(name));
-        }
+        assertThat(runLdfi("fault-sets", output).out())
+                .isEqualTo(runLdfi("fault-sets", STORED).out());
+        assertThat(listExperimentKeys(output)).doesNotHaveDuplicates().containsAll(listExperimentKeys(STORED));
+        assertThat(runLdfi("explain", output, "--fault", "crash:ratings.0")
+                        .assertExitCode(ExitCode.OK)
+                        .out())
+                .containsPattern("shown by experiment \\d+: .*crash:ratings.0");
         assertThat(CampaignDirectory.open(output).readResult().startedAt())
                 .isEqualTo(CampaignDirectory.open(STORED).readResult().startedAt());
     }
@@ -69,5 +76,14 @@ class StoredCampaignTest {
                                 runLdfi("replay", STORED, finding.id()).out())
                         .contains("violation (" + finding.reason() + ")")
                         .doesNotContain("The campaign saw"));
+    }
+
+    private static List<JsonNode> listExperimentKeys(Path directory) {
+        return runLdfi("experiments", directory)
+                .out()
+                .lines()
+                .<JsonNode>map(line -> ((ObjectNode) JsonMapper.shared().readTree(line))
+                        .retain("seed", "request", "faults", "outcome"))
+                .toList();
     }
 }

@@ -3,6 +3,7 @@ package org.ldfi.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,7 +15,7 @@ class StoredSnapshotIT {
     private static final Path RESOURCES = Path.of("src/test/resources/org/ldfi");
 
     @Test
-    void versionOneSnapshotExportsItsCampaignWithoutWorkers(@TempDir Path directory) {
+    void versionOneSnapshotExportsItsFinishedCampaignAndContinuesTheOthers(@TempDir Path directory) throws IOException {
         Path output = directory.resolve("output");
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             cluster.administer("init", "--coordinators", 1, "--workers", 0).assertExitCode(ExitCode.OK);
@@ -24,6 +25,28 @@ class StoredSnapshotIT {
 
             runLdfi("export", 1, "--cluster", cluster.getRoot(), "--output", output)
                     .assertExitCode(ExitCode.FINDINGS);
+
+            // Campaign 2 has spent its budget, and campaign 3 is running.
+            cluster.startNode("worker", "worker-1");
+            runLdfi(
+                            "submit",
+                            "examples/example.yaml",
+                            "--max-faults",
+                            2,
+                            "--key",
+                            "budget",
+                            "--resume",
+                            "--cluster",
+                            cluster.getRoot())
+                    .assertExitCode(ExitCode.OK);
+            for (int id = 2; id <= 3; id++) {
+                Path continued = directory.resolve("continued-" + id);
+                runLdfi("wait", id, "--cluster", cluster.getRoot()).assertExitCode(ExitCode.FINDINGS);
+                runLdfi("export", id, "--cluster", cluster.getRoot(), "--output", continued)
+                        .assertExitCode(ExitCode.FINDINGS);
+                assertThat(runLdfi("fault-sets", continued).out())
+                        .isEqualTo(runLdfi("fault-sets", output).out());
+            }
         }
 
         assertThat(runLdfi("fault-sets", output).out())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.ldfi.cli.CommandResult.runLdfi;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.ldfi.cluster.launch.ClusterInspector;
 import org.ldfi.cluster.launch.ClusterReport;
 import org.ldfi.cluster.tls.Role;
 import org.ldfi.files.SyncedFiles;
+import org.ldfi.solver.SearchVersion;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -29,6 +31,8 @@ public final class TestCluster implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     private final ClusterDirectory directory;
+
+    private String classPath = System.getProperty("java.class.path");
 
     public TestCluster(Path root) {
         directory = new ClusterDirectory(root);
@@ -48,13 +52,21 @@ public final class TestCluster implements AutoCloseable {
                 .assertExitCode(0);
     }
 
+    /** Makes {@link #startNode}, but not {@link #startAll}, start nodes of another search version. */
+    public void useOtherSearchVersion() throws IOException {
+        Path classes = getRoot().resolve("other-version");
+        Path resources = Files.createDirectories(classes.resolve("org/ldfi/solver"));
+        Files.writeString(resources.resolve("search-version"), "%016x".formatted(~SearchVersion.CURRENT));
+        classPath = classes + File.pathSeparator + classPath;
+    }
+
     /** Starts one node, as on a machine of its own. */
     public void startNode(String role, String name, String... options) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx512m",
                 "-cp",
-                System.getProperty("java.class.path"),
+                classPath,
                 Main.class.getName()));
         command.addAll(List.of(role, "--dir", getRoot().toString(), "--name", name));
         command.addAll(List.of(options));

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 
@@ -18,7 +19,7 @@ final class ScriptedStrategy implements Strategy {
     private Consumer<StrategyContext> nextAction;
 
     ScriptedStrategy(SearchOptions options, long maxExperiments) {
-        search = new Search(options, maxExperiments, (unused, searchContext) -> {
+        search = new Search(options, maxExperiments, Stream.empty(), (unused, searchContext) -> {
             context = searchContext;
             return this;
         });

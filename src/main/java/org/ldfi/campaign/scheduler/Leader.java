@@ -31,8 +31,11 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Submission;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
+import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.Submissions;
+import org.ldfi.model.InputException;
+import org.ldfi.solver.SearchVersion;
 
 /** A coordinator in the leader role. It takes calls once its first entry has been applied. */
 final class Leader {
@@ -78,6 +81,7 @@ final class Leader {
     }
 
     CompletableFuture<PollReply> acceptPoll(PollRequest request) {
+        checkSearchVersion(request.getWorker());
         if (request.hasPosition() && !term.state.containsPosition(request.getPosition())) {
             // A deposed leader does not know the positions of its successor, so it must not reset anybody.
             return readState(() -> PollReply.newBuilder().setReset(true).build());
@@ -86,6 +90,7 @@ final class Leader {
     }
 
     CompletableFuture<ReportReply> acceptReports(ReportRequest request) {
+        checkSearchVersion(request.getWorker());
         if (!term.state.containsPosition(request.getPosition())) {
             throw new NotLeaderException();
         }
@@ -155,6 +160,14 @@ final class Leader {
                     scheduler.suspendWorker(session -> session.getWorkerId().equals(request.getRetireWorkerId()));
                     return scheduler.sessions.describeCluster();
                 });
+    }
+
+    private static void checkSearchVersion(WorkerIdentity worker) {
+        if (worker.getSearchVersion() != SearchVersion.CURRENT) {
+            throw new InputException(
+                    "worker %s has search version %016x, but the coordinators have %016x; restart it with their version of ldfi"
+                            .formatted(worker.getWorkerId(), worker.getSearchVersion(), SearchVersion.CURRENT));
+        }
     }
 
     private void proposeStart() {

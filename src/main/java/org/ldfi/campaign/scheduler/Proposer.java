@@ -17,6 +17,7 @@ import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.Rejection;
 import org.ldfi.campaign.state.CampaignStateMachine;
 import org.ldfi.model.InputException;
+import org.ldfi.solver.SearchVersion;
 
 /**
  * Turns commands into log entries. An idle log gets a command at once; under load, the commands that arrive while
@@ -105,6 +106,7 @@ final class Proposer {
         inFlightBySequence.put(sequence, batch);
         LogEntry header = LogEntry.newBuilder()
                 .setFormatVersion(CampaignStateMachine.FORMAT_VERSION)
+                .setSearchVersion(SearchVersion.CURRENT)
                 .setTerm(term.number)
                 .setLeaderNonce(term.nonce)
                 .setSequence(sequence)

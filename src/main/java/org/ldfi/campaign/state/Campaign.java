@@ -2,7 +2,6 @@ package org.ldfi.campaign.state;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +21,26 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.model.InputException;
+import org.ldfi.model.Judgement;
+import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.DeterminismCheck;
 import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
 import org.ldfi.solver.TaskResult;
+import org.ldfi.solver.proto.CountedExperimentMessage;
 import org.ldfi.solver.proto.JudgementMessage;
+import org.ldfi.solver.proto.TaskMessage;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 /**
  * The logged facts of one campaign. While it runs, it has a {@link Search}; when it ends, the search's results move to
  * the archive and only the status stays on the heap.
+ *
+ * <p>Only the {@link SearchVersion} that wrote a history can replay it. An ended campaign needs no replay. One that runs
+ * keeps its counted experiments, and starts its search again with the first entry of the current version.
  */
 public final class Campaign {
     private final CampaignRecord.Builder record;
@@ -56,7 +64,7 @@ public final class Campaign {
                 .getFailedAttemptsList()
                 .forEach(report -> failedAttempts.addFailure(report.getTaskId(), report.getFailure()));
         if (summary.getStopReason() == StopReason.STOP_REASON_NONE) {
-            running = replayHistory();
+            loadSearch();
         }
     }
 
@@ -87,8 +95,7 @@ public final class Campaign {
 
     /** Returns the size up to which a running campaign's search is complete, if no verdict says so yet; or else -1. */
     public int getUnpublishedSize() {
-        int completeSize = record.getCompleteSizeIndexesCount() - 1;
-        return summary.hasCompleteUpTo() && summary.getCompleteUpTo() >= completeSize ? -1 : completeSize;
+        return CompleteSizes.getUnpublishedSize(record);
     }
 
     /** Returns the budget that a running campaign has spent, or {@code STOP_REASON_NONE}. */
@@ -130,7 +137,23 @@ public final class Campaign {
                 .build();
     }
 
-    Disposition applyResult(TaskResultMessage result, long elapsedUs, Step step) {
+    /** Prepares a running campaign for the commands of the search version of {@code step}. */
+    void followSearchVersion(Step step) {
+        if (step.hasCurrentSearch() == hasCurrentSearch()) {
+            return;
+        }
+        discardSearch();
+        if (step.hasCurrentSearch()) {
+            // The new search gets the whole duration, as it has to confirm every finding again.
+            record.setSearchVersion(step.searchVersion())
+                    .setOriginMs(step.timeMs())
+                    .clearProgress();
+        }
+        running = replayHistory();
+    }
+
+    Disposition applyResult(TaskReport report, Step step) {
+        TaskResultMessage result = report.getResult();
         if (result.getTaskId() < 0 || result.getTaskId() >= Integer.MAX_VALUE) {
             return Disposition.DISPOSITION_DISCARDED;
         }
@@ -141,18 +164,11 @@ public final class Campaign {
             return Disposition.DISPOSITION_WRONG_VERSION;
         }
         if (running == null) {
-            return checkLateResult(result);
+            return checkLateResult(report, step);
         }
         Search search = running.search();
-        Task task = search.findOpenTask(result.getTaskId());
-        if (task != null && result.hasTaskChecksum() && result.getTaskChecksum() != SolverCodec.computeChecksum(task)) {
-            // Replay rebuilds the tasks, so changed code would count this result for another fault set.
-            endCampaign(
-                    StopReason.STOP_REASON_INTERNAL_ERROR,
-                    "the result of task " + result.getTaskId() + " belongs to another task: a version of ldfi with"
-                            + " a different search wrote the log; use that version, or start a new campaign",
-                    step);
-            return Disposition.DISPOSITION_DISCARDED;
+        if (!step.hasCurrentSearch()) {
+            return inheritResult(report, step);
         }
         Search.Effect effect;
         try {
@@ -171,7 +187,10 @@ public final class Campaign {
             return countedTaskIds.get((int) result.getTaskId()) ? countDuplicate() : Disposition.DISPOSITION_DISCARDED;
         }
         boolean isFirst = !countedTaskIds.get((int) result.getTaskId());
-        countResult(result, elapsedUs, step);
+        data.addResult(result, search);
+        countedTaskIds.set((int) result.getTaskId());
+        failedAttempts.removeTask(result.getTaskId());
+        countResult(report, step);
         if (search.getStatus() == Search.Status.NONDETERMINISTIC) {
             endCampaign(StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
             return isFirst ? Disposition.DISPOSITION_COUNTED : Disposition.DISPOSITION_CONFLICT;
@@ -185,7 +204,9 @@ public final class Campaign {
     void applyFailure(TaskReport report, int memberCount, Step step) {
         AttemptFailure failure = report.getFailure();
         long taskId = report.getTaskId();
-        Task task = running == null ? null : running.search().findOpenTask(taskId);
+        Task task = running == null || !step.hasCurrentSearch()
+                ? null
+                : running.search().findOpenTask(taskId);
         if (task == null || failure.getKind() == FailureKind.FAILURE_KIND_INFRASTRUCTURE) {
             return;
         }
@@ -200,7 +221,11 @@ public final class Campaign {
         if (failure.getKind() == FailureKind.FAILURE_KIND_TARGET && task instanceof Task.Run) {
             TaskResult result =
                     SearchWorker.reduceTargetFailure(taskId, failure.getMessage(), report.getElapsedUs() / 1000);
-            applyResult(SolverCodec.encodeResult(result), report.getElapsedUs(), step);
+            applyResult(
+                    report.toBuilder()
+                            .setResult(SolverCodec.encodeResult(result))
+                            .build(),
+                    step);
         } else {
             String subject = task instanceof Task.Run ? "experiment task " : "solver job ";
             endCampaign(
@@ -216,6 +241,7 @@ public final class Campaign {
     void applyVerdict(VerdictProposal proposal, Step step) {
         int size = proposal.getCompleteUpTo();
         if (running == null
+                || !step.hasCurrentSearch()
                 || size < 0
                 || size > getUnpublishedSize()
                 || (summary.hasCompleteUpTo() && size <= summary.getCompleteUpTo())
@@ -236,7 +262,7 @@ public final class Campaign {
                 && switch (stop.getReason()) {
                     case STOP_REASON_CANCELLED, STOP_REASON_INTERNAL_ERROR -> true;
                     case STOP_REASON_MAX_EXPERIMENTS, STOP_REASON_MAX_DURATION ->
-                        stop.getReason() == findSpentBudget(step.timeMs());
+                        step.hasCurrentSearch() && stop.getReason() == findSpentBudget(step.timeMs());
                     default -> false;
                 };
         if (isAllowed) {
@@ -258,9 +284,10 @@ public final class Campaign {
             return;
         }
         if (running == null) {
-            running = replayHistory();
+            loadSearch();
             record.addAllProgress(data.reopenSections()).setOriginMs(step.timeMs() - summary.getElapsedMs());
             summary.clearVerdict().clearStopReason().clearStopMessage();
+            followSearchVersion(step);
         }
         if (definition.getMaxExperiments() != record.getMaxExperiments()) {
             data.addBudgetChange(definition.getMaxExperiments());
@@ -288,15 +315,67 @@ public final class Campaign {
                 .addAllFailedAttempts(failedAttempts.toReports());
     }
 
-    private Running replayHistory() {
-        CampaignDefinition definition = data.readDefinition();
-        return new Running(definition, data.replaySearch(definition));
+    private boolean hasCurrentSearch() {
+        return record.getSearchVersion() == SearchVersion.CURRENT;
     }
 
-    private void countResult(TaskResultMessage result, long elapsedUs, Step step) {
-        data.addResult(result, getSearch());
-        countedTaskIds.set((int) result.getTaskId());
-        failedAttempts.removeTask(result.getTaskId());
+    private void loadSearch() {
+        if (!hasCurrentSearch()) {
+            discardSearch();
+        }
+        running = replayHistory();
+    }
+
+    /** Keeps only what has a meaning in every search version. */
+    private void discardSearch() {
+        data.discardHistory();
+        data.addBudgetChange(record.getMaxExperiments());
+        countedTaskIds.clear();
+        failedAttempts.removeAllTasks();
+        CompleteSizes.withdrawSizes(record, -1);
+        record.clearSearchVersion().setInheritedExperimentCount(data.getExperimentCount());
+    }
+
+    private Running replayHistory() {
+        CampaignDefinition definition = data.readDefinition();
+        return new Running(definition, data.replaySearch(definition, record.getInheritedExperimentCount()));
+    }
+
+    /** The other version may have numbered the campaigns differently, because it saw some of them end. */
+    private boolean isOwnReport(TaskReport report) {
+        return report.getSubmissionKeyHash() == getSubmissionKey().hashCode();
+    }
+
+    private Disposition inheritResult(TaskReport report, Step step) {
+        if (!report.getResult().hasRan() || !isOwnReport(report)) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
+        Search search = getSearch();
+        if (search.inheritResult(decodeRun(report)) == Search.Effect.IGNORED) {
+            return Disposition.DISPOSITION_DUPLICATE;
+        }
+        data.addExperiments(search);
+        countResult(report, step);
+        if (search.getStatus() == Search.Status.NONDETERMINISTIC) {
+            endCampaign(StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
+        }
+        return Disposition.DISPOSITION_COUNTED;
+    }
+
+    /** A report does not hold its round. The new search repeats inherited experiments in its first. */
+    private static CountedExperiment decodeRun(TaskReport report) {
+        TaskMessage.Run run = SolverCodec.parseMessage(TaskMessage.Run.parser(), report.getRun());
+        return SolverCodec.decodeCountedExperiment(CountedExperimentMessage.newBuilder()
+                .setExperiment(run.getExperiment())
+                .setPurpose(run.getPurpose())
+                .setJudgement(report.getResult().getRan().getJudgement())
+                .setRound(1)
+                .build());
+    }
+
+    private void countResult(TaskReport report, Step step) {
+        TaskResultMessage result = report.getResult();
+        long elapsedUs = report.getElapsedUs();
         record.setLastResultIndex(step.index());
         if (result.hasRan()) {
             record.setExperimentTimeUs(record.getExperimentTimeUs() + elapsedUs);
@@ -315,41 +394,29 @@ public final class Campaign {
         return Disposition.DISPOSITION_DUPLICATE;
     }
 
-    /** Records since when each size has been complete, and withdraws a published size that no longer is. */
     private void trackCompleteSize(Step step) {
         int completeSize = getSearch().getCompleteSize();
-        if (completeSize + 1 < record.getCompleteSizeIndexesCount()) {
-            List<Long> indexes = List.copyOf(record.getCompleteSizeIndexesList().subList(0, completeSize + 1));
-            record.clearCompleteSizeIndexes().addAllCompleteSizeIndexes(indexes);
-            if (completeSize < 0) {
-                summary.clearCompleteUpTo();
-            } else if (summary.getCompleteUpTo() > completeSize) {
-                summary.setCompleteUpTo(completeSize);
-            }
-        }
-        while (record.getCompleteSizeIndexesCount() <= completeSize) {
-            record.addCompleteSizeIndexes(step.index());
-        }
+        CompleteSizes.withdrawSizes(record, completeSize);
+        CompleteSizes.addSizes(record, completeSize, step.index());
     }
 
     /** An ended campaign counts nothing more, but a copy that disagrees still retracts its verdict. */
-    private Disposition checkLateResult(TaskResultMessage result) {
-        if (!countedTaskIds.get((int) result.getTaskId())) {
+    private Disposition checkLateResult(TaskReport report, Step step) {
+        TaskResultMessage result = report.getResult();
+        if (step.searchVersion() != record.getSearchVersion() || !countedTaskIds.get((int) result.getTaskId())) {
             return Disposition.DISPOSITION_DISCARDED;
         }
         if (!result.hasRan()) {
             return countDuplicate();
         }
-        JudgementMessage first = data.findResult(result.getTaskId()).getRan().getJudgement();
-        JudgementMessage copy = result.getRan().getJudgement();
-        if (SolverCodec.decodeJudgement(first).agreesWith(SolverCodec.decodeJudgement(copy))) {
+        Judgement first = SolverCodec.decodeJudgement(
+                data.findResult(result.getTaskId()).getRan().getJudgement());
+        Judgement copy = SolverCodec.decodeJudgement(result.getRan().getJudgement());
+        if (first.agreesWith(copy)) {
             return countDuplicate();
         }
         if (summary.getStopReason() != StopReason.STOP_REASON_NONDETERMINISTIC) {
-            // The search words the disagreement, and names the experiment.
-            Search search = replayHistory().search();
-            search.applyResult(SolverCodec.decodeResult(result));
-            String message = Objects.toString(search.getNondeterminism());
+            String message = DeterminismCheck.describeConflict(decodeRun(report).experiment(), first, copy);
             if (summary.getVerdict() != Verdict.VERDICT_INCOMPLETE) {
                 summary.setRetractedVerdict(summary.getVerdict());
             }

@@ -10,8 +10,10 @@ import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.HistoryItem;
 import org.ldfi.campaign.proto.ProgressSample;
+import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.CountedExperimentMessage;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 /** The bulk data of one campaign: its definition, the results that rebuild its search, and its export. The
@@ -19,24 +21,24 @@ import org.ldfi.solver.proto.TaskResultMessage;
 final class CampaignData {
     private static final long NO_TASK_ID = -1;
 
-    private final BlobPool pool;
     private final ItemList definition;
     private final ItemList history;
     /** One list for each of {@link SearchViews#SECTIONS}. Those that are not append-only are empty until the end. */
     private final List<ItemList> sections;
 
-    private CampaignData(BlobPool pool, List<ItemList> lists) {
-        this.pool = pool;
+    private CampaignData(List<ItemList> lists) {
         this.definition = lists.get(0);
         this.history = lists.get(1);
-        this.sections = new ArrayList<>(lists.subList(2, lists.size()));
+        this.sections = lists.subList(2, lists.size());
     }
 
     static CampaignData create(BlobPool pool, CampaignDefinition definition) {
         ItemList encodedDefinition = ItemList.of(pool, Stream.of(definition.toByteString()));
         Stream<ItemList> emptyLists = Stream.generate(() -> new ItemList(pool)).limit(1L + SearchViews.SECTIONS.size());
-        return new CampaignData(
-                pool, Stream.concat(Stream.of(encodedDefinition), emptyLists).toList());
+        CampaignData data = new CampaignData(
+                Stream.concat(Stream.of(encodedDefinition), emptyLists).toList());
+        data.addBudgetChange(definition.getMaxExperiments());
+        return data;
     }
 
     static CampaignData readFrom(BlobPool pool, InputStream input, List<Integer> chunkCounts) throws IOException {
@@ -44,7 +46,7 @@ final class CampaignData {
         for (int chunkCount : chunkCounts) {
             lists.add(ItemList.readFrom(pool, input, chunkCount));
         }
-        return new CampaignData(pool, lists);
+        return new CampaignData(lists);
     }
 
     CampaignDefinition readDefinition() {
@@ -56,8 +58,23 @@ final class CampaignData {
     /** Records a result that {@code search} has just applied. */
     void addResult(TaskResultMessage result, Search search) {
         history.addItem(HistoryItem.newBuilder().setResult(result).build().toByteString(), result.getTaskId());
-        extendSection(ExportSection.EXPORT_SECTION_EXPERIMENTS, search, List.of());
+        addExperiments(search);
         extendSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS, search, List.of());
+    }
+
+    /** Records the experiments that {@code search} has counted since the last call. */
+    void addExperiments(Search search) {
+        extendSection(ExportSection.EXPORT_SECTION_EXPERIMENTS, search, List.of());
+    }
+
+    int getExperimentCount() {
+        return getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS).getItemCount();
+    }
+
+    /** Deletes the history and the lineage, which belong to one search version. The experiments stay. */
+    void discardHistory() {
+        history.clearItems();
+        getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).clearItems();
     }
 
     void addBudgetChange(long maxExperiments) {
@@ -75,11 +92,17 @@ final class CampaignData {
                 .getResult();
     }
 
-    /** Returns a new search with the whole history applied. */
-    Search replaySearch(CampaignDefinition campaignDefinition) {
-        Search search = new Search(
-                SolverCodec.decodeOptions(campaignDefinition.getSearchOptions()),
-                toLimit(campaignDefinition.getMaxExperiments()));
+    /**
+     * Returns a new search that has inherited the first {@code inheritedCount} experiments, with the whole history
+     * applied. The history's first item sets the budget.
+     */
+    Search replaySearch(CampaignDefinition campaignDefinition, int inheritedCount) {
+        Stream<CountedExperiment> inherited = getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
+                .streamItems()
+                .limit(inheritedCount)
+                .map(item -> SolverCodec.decodeCountedExperiment(
+                        SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)));
+        Search search = new Search(SolverCodec.decodeOptions(campaignDefinition.getSearchOptions()), 0, inherited);
         history.streamItems()
                 .map(item -> SolverCodec.parseMessage(HistoryItem.parser(), item))
                 .forEachOrdered(item -> {
@@ -116,8 +139,7 @@ final class CampaignData {
                 .toList();
         for (ExportSection section : SearchViews.SECTIONS) {
             if (!SearchViews.isAppendOnly(section)) {
-                sections.set(SearchViews.SECTIONS.indexOf(section), new ItemList(pool))
-                        .deleteChunks();
+                getSection(section).clearItems();
             }
         }
         return progress;

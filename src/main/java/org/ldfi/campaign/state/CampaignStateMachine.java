@@ -69,7 +69,8 @@ public final class CampaignStateMachine {
             return null;
         }
         timeMs = Math.max(timeMs, whole.getTimeMs());
-        Step step = new Step(index, timeMs);
+        Step step = new Step(index, timeMs, whole.getSearchVersion());
+        runningCampaignsById.values().forEach(campaign -> campaign.followSearchVersion(step));
         List<Message> outcomes = new ArrayList<>(whole.getCommandsCount());
         for (Command command : whole.getCommandsList()) {
             try {
@@ -199,7 +200,7 @@ public final class CampaignStateMachine {
         }
         return report.getResult().getKindCase() == TaskResultMessage.KindCase.KIND_NOT_SET
                 ? Disposition.DISPOSITION_DISCARDED
-                : campaign.applyResult(report.getResult(), report.getElapsedUs(), step);
+                : campaign.applyResult(report, step);
     }
 
     private SubmitReply applySubmission(Submission submission, Step step) {
@@ -279,7 +280,7 @@ public final class CampaignStateMachine {
     private void deleteCampaign(Campaign campaign) {
         campaignsById.remove(campaign.getId());
         runningCampaignsById.remove(campaign.getId());
-        campaign.getData().getLists().forEach(ItemList::deleteChunks);
+        campaign.getData().getLists().forEach(ItemList::clearItems);
     }
 
     private static void checkFormatVersion(int version) {

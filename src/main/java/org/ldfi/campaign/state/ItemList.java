@@ -118,9 +118,13 @@ final class ItemList {
         return blobs;
     }
 
-    void deleteChunks() {
+    void clearItems() {
         chunks.forEach(chunk -> pool.deleteBlob(chunk.blob()));
         chunks.clear();
+        tail.clear();
+        tailBytes = 0;
+        byteCount = 0;
+        itemCount = 0;
     }
 
     private void storeChunk(ItemChunk chunk) {

@@ -58,6 +58,7 @@ public final class Submissions {
         CampaignRecord.Builder record = CampaignRecord.newBuilder()
                 .setMaxExperiments(definition.getMaxExperiments())
                 .setMaxDurationMs(definition.getMaxDurationMs())
+                .setSearchVersion(step.searchVersion())
                 .setOriginMs(step.timeMs());
         record.getStatusBuilder()
                 .getSummaryBuilder()

@@ -83,7 +83,7 @@ final class TaskRunner {
             }
             TaskReport.Builder report = task instanceof Task.Run run
                     ? runExperiment(search, run, needsFreshTarget || run.freshTarget())
-                    : toReport(task, search.solveJob((Task.Solve) task));
+                    : toReport(search.solveJob((Task.Solve) task));
             // A merge that failed meanwhile may have exposed half of a delta to this task.
             checkMerges();
             return report;
@@ -113,7 +113,7 @@ final class TaskRunner {
         try {
             evidence = loan.target().run(task.experiment());
         } catch (LimitExceededException exception) {
-            return toReport(task, search.discardOversizeRun(task, exception, clock.getTimeMs() - startMs));
+            return toRunReport(task, search.discardOversizeRun(task, exception, clock.getTimeMs() - startMs));
         } catch (InputException exception) {
             return toFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
         } catch (TargetException exception) {
@@ -125,7 +125,13 @@ final class TaskRunner {
             targets.releaseTarget(loan, evidence != null);
         }
         long elapsedMs = Math.max(clock.getTimeMs() - startMs, getExperimentDelayMs());
-        return toReport(task, search.reduceEvidence(task, evidence, elapsedMs));
+        return toRunReport(task, search.reduceEvidence(task, evidence, elapsedMs));
+    }
+
+    private TaskReport.Builder toRunReport(Task.Run task, TaskResult.Ran result) {
+        return toReport(result)
+                .setRun(SolverCodec.encodeRun(task).toByteString())
+                .setSubmissionKeyHash(definition.getSubmissionKey().hashCode());
     }
 
     private synchronized SearchWorker mergeDeltas() {
@@ -159,10 +165,8 @@ final class TaskRunner {
         return new IllegalStateException("cannot merge lineage: " + Futures.describeFailure(cause), cause);
     }
 
-    private static TaskReport.Builder toReport(Task task, TaskResult result) {
-        TaskResultMessage message = SolverCodec.encodeResult(result).toBuilder()
-                .setTaskChecksum(SolverCodec.computeChecksum(task))
-                .build();
+    private static TaskReport.Builder toReport(TaskResult result) {
+        TaskResultMessage message = SolverCodec.encodeResult(result);
         if (message.getSerializedSize() > MAX_RESULT_BYTES) {
             throw new LimitExceededException(
                     "the result takes " + message.getSerializedSize() + " bytes; the limit is " + MAX_RESULT_BYTES);

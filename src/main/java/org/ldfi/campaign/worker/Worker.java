@@ -19,6 +19,7 @@ import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.solver.SearchVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +66,7 @@ public final class Worker {
         this.identity = WorkerIdentity.newBuilder()
                 .setWorkerId(options.workerId())
                 .setIncarnation(loop.createNonce())
+                .setSearchVersion(SearchVersion.CURRENT)
                 .build();
         this.service = service;
         this.targetProvider = targetProvider;

@@ -25,6 +25,7 @@ import org.ldfi.cluster.store.LogPositions;
 import org.ldfi.cluster.store.LogStore;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
+import org.ldfi.solver.SearchVersion;
 
 /** Writes and restores backup files: a header line, then one snapshot as length-delimited {@link LogPart}s. */
 public final class Backups {
@@ -78,7 +79,11 @@ public final class Backups {
         if (last.equals(LogPositions.EMPTY)) {
             throw new InputException(file + ": the backup holds no snapshot");
         }
-        return Epoch.newBuilder().setNumber(epochNumber).setStart(last).build();
+        return Epoch.newBuilder()
+                .setNumber(epochNumber)
+                .setStart(last)
+                .setSearchVersion(SearchVersion.CURRENT)
+                .build();
     }
 
     private static long readEpochNumber(LogStore store) throws IOException {

@@ -16,6 +16,7 @@ import org.ldfi.cluster.raft.Blockers;
 import org.ldfi.cluster.raft.Member;
 import org.ldfi.cluster.raft.Rejoin;
 import org.ldfi.model.InputException;
+import org.ldfi.solver.SearchVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ final class Lifecycle {
         this.identity = NodeState.newBuilder()
                 .setName(member.getName())
                 .setMembership(member.config().describeMembership())
+                .setSearchVersion(SearchVersion.CURRENT)
                 .setPid(ProcessHandle.current().pid())
                 .setDataDirectory(member.store().getDataDirectory().toString())
                 .setBlocker(Blockers.create("it is reading its log", "wait"))
@@ -121,6 +123,10 @@ final class Lifecycle {
             do {
                 started.checkHealth();
             } while (!isRecoveryPending(epoch) && !stop.await(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS));
+            if (stop.getCount() == 0) {
+                // The next start may be an upgrade, and another search version finds a verdict only in a snapshot.
+                started.replica().saveSnapshot();
+            }
         } finally {
             active = null;
             closeOrHalt(started);

@@ -129,7 +129,11 @@ public final class Rejoin {
     private Optional<Epoch> startEpoch(RejoinRule.StartEpoch start, boolean isRecovery) throws IOException {
         // The time distinguishes a new log from one that workers and clients knew before every disk was wiped.
         Epoch epoch = Epoch.newBuilder()
-                .setNumber(isRecovery ? start.minEpochNumber() : System.currentTimeMillis())
+                .setNumber(
+                        isRecovery
+                                ? start.minEpochNumber()
+                                : Math.max(start.minEpochNumber(), System.currentTimeMillis()))
+                .setSearchVersion(state.getSearchVersion())
                 .setStart(state.getLastEntry())
                 .build();
         LOGGER.info("starting epoch {} after {}", epoch.getNumber(), LogPositions.describe(epoch.getStart()));

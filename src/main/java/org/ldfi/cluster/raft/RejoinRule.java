@@ -20,6 +20,9 @@ import org.ldfi.cluster.store.LogPositions;
  *   <li>f+1 other active coordinators, among them the leader of their highest term. They intersect every majority that
  *       this coordinator was part of, and that leader holds every entry that it may still count as acknowledged.
  * </ol>
+ *
+ * <p>What a coordinator makes of the entries of another search version depends on where its snapshot ends. So each epoch
+ * has one search version, and after an upgrade all coordinators continue from the snapshot and log of one of them.
  */
 public final class RejoinRule {
     /** Orders logs from the least to the most advanced. */
@@ -29,6 +32,7 @@ public final class RejoinRule {
     private final List<String> names;
     private final NodeState self;
     private final List<NodeState> answers;
+    private final List<String> otherVersionNames;
 
     /** What the coordinator does next. */
     sealed interface Decision {}
@@ -57,7 +61,13 @@ public final class RejoinRule {
                         Stream.of(self),
                         peers.stream()
                                 .filter(peer -> peer.getPhase() != Phase.PHASE_STARTING)
+                                .filter(peer -> peer.getSearchVersion() == self.getSearchVersion())
                                 .filter(peer -> peer.getMembership().equals(self.getMembership())))
+                .toList();
+        this.otherVersionNames = peers.stream()
+                .filter(peer -> peer.getSearchVersion() != self.getSearchVersion())
+                .map(NodeState::getName)
+                .sorted()
                 .toList();
     }
 
@@ -85,7 +95,7 @@ public final class RejoinRule {
                             + "), so acknowledged results may be missing from the others",
                     "restore one of those disks, or run 'ldfi cluster recover'");
         }
-        return follow(best);
+        return best.getEpoch().getSearchVersion() == self.getSearchVersion() ? follow(best) : decideUpgrade(best);
     }
 
     /** Decides under an operator's recovery, which names the log to continue from and needs no quorum. */
@@ -103,6 +113,18 @@ public final class RejoinRule {
                 : waitFor(recovery.getSource() + " has not started the recovery yet", "wait");
     }
 
+    /** No coordinator is active, so all see the same logs and choose the same source. */
+    private Decision decideUpgrade(NodeState best) {
+        String sourceName = answers.stream()
+                .filter(node -> LOG_ORDER.compare(node, best) == 0)
+                .map(NodeState::getName)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+        return self.getName().equals(sourceName)
+                ? new StartEpoch(getEpochNumber(best) + 1, findHighestTerm())
+                : waitFor(sourceName + " has not upgraded the log yet", "wait");
+    }
+
     private Decision decideWithLeader(long epochNumber) {
         List<NodeState> active = answers.stream()
                 .filter(node -> node.getPhase() == Phase.PHASE_ACTIVE && getEpochNumber(node) == epochNumber)
@@ -114,6 +136,11 @@ public final class RejoinRule {
                     return follow(node);
                 }
             }
+        }
+        if (!otherVersionNames.isEmpty()) {
+            return waitFor(
+                    "its version of ldfi differs from that of " + String.join(", ", otherVersionNames),
+                    "restart every coordinator with the same version");
         }
         List<String> answeredNames = answers.stream().map(NodeState::getName).toList();
         String missingNames = String.join(

@@ -266,6 +266,11 @@ public final class Replica implements Closeable {
         }
     }
 
+    /** Writes a snapshot of the applied entries, and returns when it is synced. */
+    public void saveSnapshot() {
+        Rpc.await(stateMachine.writeSnapshot());
+    }
+
     @Override
     public void close() throws IOException {
         failure.complete(new IOException("the replica is closed"));

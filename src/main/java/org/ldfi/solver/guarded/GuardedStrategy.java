@@ -101,7 +101,7 @@ public final class GuardedStrategy implements Strategy {
         }
         planner.recordExperiment(elapsedMs);
         try {
-            if (!ledger.addResult(experiment, judgement, observation)) {
+            if (!ledger.addResult(experiment, context.getCountedIndex(experiment), judgement, observation)) {
                 stopped = true;
                 context.fallBackToWholeRun("the target's evidence is not marked as structured");
                 return;

@@ -28,7 +28,6 @@ final class LineageLedger {
     private boolean hasObservation;
     private boolean hasIncompleteRun;
     private boolean hasUnpublishedResult;
-    private int resultCount;
     private int stateCount;
 
     LineageLedger(SearchOptions options) {
@@ -59,10 +58,9 @@ final class LineageLedger {
      *
      * @throws BrokenPromiseException if the evidence contradicts the protocol or earlier evidence
      */
-    boolean addResult(Experiment experiment, Judgement judgement, ByteString observation) {
+    boolean addResult(Experiment experiment, int countedIndex, Judgement judgement, ByteString observation) {
         Observation parsed = SolverCodec.parseMessage(Observation.parser(), observation);
         hasUnpublishedResult = true;
-        resultCount++;
         if (judgement.outcome() == Outcome.MISSING_EVIDENCE) {
             hasIncompleteRun = true;
             IncompleteRun.Builder run = unpublished
@@ -75,7 +73,7 @@ final class LineageLedger {
             }
         }
         if (parsed.getStructured()) {
-            addObservation(parsed);
+            addObservation(parsed, countedIndex);
         }
         return parsed.getStructured() || judgement.outcome() == Outcome.MISSING_EVIDENCE;
     }
@@ -92,7 +90,7 @@ final class LineageLedger {
         return delta;
     }
 
-    private void addObservation(Observation observation) {
+    private void addObservation(Observation observation, int countedIndex) {
         if (!observation.getBrokenPromise().isEmpty()) {
             throw new BrokenPromiseException(observation.getBrokenPromise());
         }
@@ -106,7 +104,7 @@ final class LineageLedger {
             FragmentLedger ledger =
                     ledgers.computeIfAbsent(observation.getFragment().getGraphKey(), FragmentLedger::new);
             stateCount -= ledger.getStateCount();
-            ledger.mergeFragment(observation.getFragment(), resultCount - 1);
+            ledger.mergeFragment(observation.getFragment(), countedIndex);
             stateCount += ledger.getStateCount();
         }
     }

@@ -22,9 +22,11 @@ import org.ldfi.campaign.proto.Retention;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.Verdict;
+import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 class CampaignLifecycleTest {
@@ -103,6 +105,7 @@ class CampaignLifecycleTest {
                 .filter(node -> !node.equals(leader))
                 .forEach(node -> node.getProcess().kill());
         ReportRequest request = ReportRequest.newBuilder()
+                .setWorker(WorkerIdentity.newBuilder().setSearchVersion(SearchVersion.CURRENT))
                 .setPosition(position.get())
                 .addReports(TaskReport.newBuilder()
                         .setResult(TaskResultMessage.newBuilder().setAnswer(ByteString.copyFrom(new byte[1 << 20]))))

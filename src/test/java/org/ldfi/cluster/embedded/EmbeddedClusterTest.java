@@ -1,11 +1,9 @@
 package org.ldfi.cluster.embedded;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,33 +94,6 @@ class EmbeddedClusterTest {
             assertThat(summary.getDuplicateResultCount()).isZero();
             assertThat(before).hasSize(20).isEqualTo(after.subList(0, 20));
             assertExpectedSets(client, reply.getCampaignId());
-        }
-    }
-
-    @Test
-    void aLogWhoseResultsBelongToOtherTasksGivesNoVerdict(@TempDir Path editedDirectory) throws IOException {
-        long id;
-        try (EmbeddedCluster cluster = EmbeddedCluster.open(directory, 1, PROVIDER)) {
-            CampaignClient client = new CampaignClient(cluster.getClient());
-            id = client.submit(createDefinition(SearchOptions.Mode.GUARDED).build())
-                    .getCampaignId();
-            awaitEnd(client, id);
-        }
-        // Another request makes the replay open other tasks under the same ids, as a changed search would.
-        List<ByteString> payloads = new ArrayList<>();
-        LogFile.open(directory.resolve("log"), payloads::add).close();
-        try (LogFile edited = LogFile.open(editedDirectory.resolve("log"), payload -> {})) {
-            for (ByteString payload : payloads) {
-                edited.append(
-                        ByteString.copyFrom(payload.toString(ISO_8859_1).replace("session", "sessiom"), ISO_8859_1));
-            }
-        }
-
-        try (EmbeddedCluster cluster = EmbeddedCluster.open(editedDirectory, 1, PROVIDER)) {
-            CampaignSummary summary = awaitEnd(new CampaignClient(cluster.getClient()), id);
-
-            assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
-            assertThat(summary.getStopMessage()).contains("belongs to another task");
         }
     }
 

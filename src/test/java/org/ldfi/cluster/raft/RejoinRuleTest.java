@@ -132,6 +132,39 @@ class RejoinRuleTest {
                 .isInstanceOf(Wait.class);
     }
 
+    @Test
+    void afterAnUpgradeOneMostAdvancedLogStartsAnEpochAndEqualLogsCopyIt() {
+        NodeState lagging = upgrade(createRestarted(0, 4, 39));
+        NodeState source = upgrade(createRestarted(1, 4, 40));
+        NodeState equal = upgrade(createRestarted(2, 4, 40));
+        NodeState started = activate(source, false).toBuilder()
+                .setEpoch(Epoch.newBuilder()
+                        .setNumber(8)
+                        .setStart(source.getLastEntry())
+                        .setSearchVersion(source.getSearchVersion()))
+                .build();
+
+        assertThat(decide(source, lagging, equal)).isEqualTo(new StartEpoch(8, 4));
+        assertThat(decide(lagging, source, equal)).isInstanceOf(Wait.class);
+        assertThat(decide(equal, source, lagging)).isInstanceOf(Wait.class);
+        assertThat(decide(equal, started, lagging)).isEqualTo(new Copy(started, 4));
+    }
+
+    @Test
+    void anUpgradedCoordinatorDoesNotJoinALeaderOfTheOldVersion() {
+        Decision decision = decide(
+                upgrade(createRestarted(0, 3, 40)),
+                activate(createRestarted(1, 3, 40), true),
+                activate(createRestarted(2, 3, 40), false));
+
+        assertThat(((Wait) decision).blocker().getReason())
+                .contains("version of ldfi differs from that of node-1, node-2");
+    }
+
+    private static NodeState upgrade(NodeState node) {
+        return node.toBuilder().setSearchVersion(2).build();
+    }
+
     private static Decision decide(NodeState self, NodeState... answers) {
         return new RejoinRule(listNames(3), self, List.of(answers)).decide();
     }

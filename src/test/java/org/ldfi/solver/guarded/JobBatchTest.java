@@ -84,6 +84,11 @@ class JobBatchTest {
         }
 
         @Override
+        public int getCountedIndex(Experiment experiment) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public long requestJob(ByteString job, int priority) {
             jobs.add(job);
             return jobs.size() - 1L;

@@ -1,0 +1,28 @@
+# Opening stored state with a changed search
+
+## The problem
+
+The state is a fold of results by the search, so a log meant something only to the code that wrote it. A checksum of each open task
+stopped a changed build with an internal error, but it did not cover closed tasks, nor a job whose bytes were the same and whose meaning was not.
+The stored fixtures had to be written again after every change of the search, so they protected nobody.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| Keep every old search in the code | Each release would carry all earlier solvers. |
+| Refuse, and ask for a backup with the old version | A killed embedded run has no snapshot to take it from. |
+| Log each campaign's export at its end | It doubles the log, and does nothing for running campaigns. |
+| Feed the stored observations to the new search | No experiment is repeated, but a fix to trace reduction would leave the wrong lineage in place. |
+| **Keep the counted experiments, start again, and run them as a warm start** | Only the experiment and the judgement must keep their meaning. The cost is one more run of each experiment whose trace is needed. |
+
+The search version is a digest of the sources, not a constant: a forgotten increment would be a silent wrong answer, and a needless one costs
+only a restart. Each report now carries its experiment, about 100 bytes for each fault on playback.yaml. The history does not keep that copy.
+
+## What the first design missed
+
+- Replicas diverge. One whose snapshot holds a verdict sees an ended campaign; one that replays the same entries under the new version
+  cannot check the verdict, and sees a running one. So an upgrade starts an epoch, and all coordinators copy one snapshot and log.
+- For the same reason the new version may number later campaigns differently, so a report also names its submission key's hash.
+- A campaign that had spent `--max-duration` would have ended again at once, with none of its findings confirmed. The duration starts again.
+- Lineage named the experiment that showed an alternative by the order of delivery, which is no longer the order of counting.
