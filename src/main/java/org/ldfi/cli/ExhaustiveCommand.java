@@ -2,6 +2,7 @@ package org.ldfi.cli;
 
 import static org.ldfi.report.text.Formats.formatCount;
 
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.InputException;
@@ -38,14 +39,14 @@ final class ExhaustiveCommand extends Subcommand {
             if (options.seeds().size() > 1) {
                 throw new InputException("exhaustive prints the sets of one --seed, but got " + options.seeds());
             }
-            ExhaustiveSearch.Answer answer = new ExhaustiveSearch(
-                            factory::openTarget,
-                            createBudgetedJudge(),
-                            options.filter(),
-                            options.maxFaults(),
-                            options.maxCrashes(),
-                            threadCount)
-                    .findFailingSets(options.seeds().get(0), requestSelector.selectRequest(options.requests()));
+            ExhaustiveSearch search = new ExhaustiveSearch(
+                    factory::openTarget,
+                    createBudgetedJudge(),
+                    options.filter(),
+                    options.maxFaults(),
+                    options.maxCrashes(),
+                    threadCount);
+            ExhaustiveSearch.Answer answer = searchWithinDuration(search, options);
             if (answer.failingSets().isEmpty() && answer.experimentCount() == 1 && options.maxFaults() > 0) {
                 throw CampaignSize.createNoPointsError(options);
             }
@@ -58,17 +59,22 @@ final class ExhaustiveCommand extends Subcommand {
         }
     }
 
+    private ExhaustiveSearch.Answer searchWithinDuration(ExhaustiveSearch search, SearchOptions options) {
+        long maxDurationMs = campaignOptions.getMaxDurationMs();
+        InterruptTimer timer = InterruptTimer.start(maxDurationMs);
+        try (timer) {
+            return search.findFailingSets(options.seeds().get(0), requestSelector.selectRequest(options.requests()));
+        } catch (CancellationException exception) {
+            throw new IncompleteException("the search needs more than --max-duration " + maxDurationMs + "ms");
+        }
+    }
+
     private RunJudge createBudgetedJudge() {
         long maxExperiments = campaignOptions.getMaxExperiments();
-        long maxDurationMs = campaignOptions.getMaxDurationMs();
-        long startNs = System.nanoTime();
         AtomicLong experimentCount = new AtomicLong();
         return (experiment, evidence) -> {
             if (maxExperiments > 0 && experimentCount.incrementAndGet() > maxExperiments) {
                 throw new IncompleteException("the search needs more than --max-experiments " + maxExperiments);
-            }
-            if (maxDurationMs > 0 && (System.nanoTime() - startNs) / 1_000_000 > maxDurationMs) {
-                throw new IncompleteException("the search needs more than --max-duration " + maxDurationMs + "ms");
             }
             return EvidenceChecker.judgeRun(experiment, evidence);
         };

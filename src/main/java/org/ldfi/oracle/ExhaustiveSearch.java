@@ -30,6 +30,7 @@ public record ExhaustiveSearch(
     /** The minimal failing sets in the order of their printed lines, and the number of sets that ran. */
     public record Answer(List<FaultSet> failingSets, long experimentCount) {}
 
+    /** @throws java.util.concurrent.CancellationException if the calling thread is interrupted */
     public Answer findFailingSets(long seed, Request request) {
         Traversal traversal = new Traversal(this, seed, request);
         traversal.runAllSizes();

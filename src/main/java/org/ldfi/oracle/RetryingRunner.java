@@ -1,6 +1,7 @@
 package org.ldfi.oracle;
 
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
@@ -28,6 +29,9 @@ final class RetryingRunner implements AutoCloseable {
         int attemptCount = 0;
         int infrastructureFailureCount = 0;
         while (attemptCount < MAX_ATTEMPTS) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new CancellationException("the search was interrupted");
+            }
             if (target == null) {
                 target = targetOpener.get();
             }

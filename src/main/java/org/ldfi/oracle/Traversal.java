@@ -8,9 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -39,7 +45,6 @@ final class Traversal {
     private Map<FaultSet, BitSet> passingSets = new ConcurrentHashMap<>();
 
     private Iterator<Extension> extensions = List.<Extension>of().iterator();
-    private volatile boolean isAborted;
 
     Traversal(ExhaustiveSearch search, long seed, Request request) {
         this.search = search;
@@ -72,15 +77,34 @@ final class Traversal {
         return experimentCount.sum();
     }
 
+    /** The first failure, or an interrupt, interrupts every thread. All have closed their targets when it returns. */
     private void runThreads() {
-        CompletableFuture<?>[] threads = Stream.generate(() ->
-                        CompletableFuture.runAsync(this::runExtensions, task -> new Thread(task, "oracle").start()))
-                .limit(search.threadCount())
-                .toArray(CompletableFuture[]::new);
+        ExecutorService executor = Executors.newCachedThreadPool(task -> new Thread(task, "oracle"));
+        CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
         try {
-            CompletableFuture.allOf(threads).join();
-        } catch (CompletionException exception) {
-            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+            List<Future<Boolean>> threads = Stream.generate(() -> completions.submit(this::runExtensions, true))
+                    .limit(search.threadCount())
+                    .toList();
+            for (int index = 0; index < threads.size(); index++) {
+                completions.take().get();
+            }
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause
+                    ? cause
+                    : new IllegalStateException(exception.getCause());
+        } catch (InterruptedException exception) {
+            throw new CancellationException("the search was interrupted");
+        } finally {
+            executor.shutdownNow();
+            awaitTermination(executor);
+        }
+    }
+
+    private static void awaitTermination(ExecutorService executor) {
+        try {
+            executor.awaitTermination(1, TimeUnit.MINUTES);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
         }
     }
 
@@ -95,14 +119,11 @@ final class Traversal {
                     runSet(runner, set);
                 }
             }
-        } catch (RuntimeException | Error failure) {
-            isAborted = true;
-            throw failure;
         }
     }
 
     private synchronized @Nullable Extension takeExtension() {
-        return !isAborted && extensions.hasNext() ? extensions.next() : null;
+        return extensions.hasNext() ? extensions.next() : null;
     }
 
     /** Of the parents that extend to {@code set}, exactly one runs it: the one that lacks the smallest fault. */

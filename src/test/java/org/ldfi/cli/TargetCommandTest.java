@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
 import org.ldfi.report.store.CampaignDirectory;
@@ -71,6 +73,25 @@ class TargetCommandTest {
         runCampaign(command).assertExitCode(ExitCode.OK);
 
         runCampaign(command).assertRefused("no version shows that the target is unchanged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sleep 600; ", "sed -u '/crash/d' | "})
+    @Timeout(120)
+    void maxDurationInterruptsAHungExperimentOfTheOracle(String prefix) {
+        CommandResult oracle = runLdfi(
+                "exhaustive",
+                "--target-command",
+                prefix + CHECKOUT_COMMAND,
+                "--experiment-timeout",
+                "10m",
+                "--max-duration",
+                "2s",
+                "--workers",
+                2);
+
+        assertThat(oracle.assertExitCode(ExitCode.INCOMPLETE).err()).contains("--max-duration");
+        assertThat(oracle.out()).isEmpty();
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.ldfi.model.InputException;
 /** Feeds mutations of a sample to a reader, which must return or throw an {@link InputException}. */
 final class Fuzzer {
     private static final int SCALE = Integer.getInteger("fuzz.scale", 1);
+    private static final int FIRST_SEED = Integer.getInteger("fuzz.seed", 0);
     /** Detects a hang. The heap limit of the test JVM bounds the memory. */
     private static final Duration CASE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -26,7 +27,7 @@ final class Fuzzer {
     static void checkMutations(byte[] sample, int caseCount, Reader reader) throws Exception {
         reader.readInput(sample);
         Map<String, String> failuresByOrigin = new TreeMap<>();
-        for (int seed = 0; seed < caseCount * SCALE; seed++) {
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + caseCount * SCALE; seed++) {
             byte[] input = Mutator.mutateBytes(sample, seed);
             Throwable failure =
                     assertTimeoutPreemptively(CASE_TIMEOUT, () -> findFailure(reader, input), "seed " + seed);

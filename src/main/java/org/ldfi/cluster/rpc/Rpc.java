@@ -7,7 +7,6 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -62,8 +61,6 @@ public final class Rpc {
 
     /** Sends the outcome of {@code reply} to {@code observer}. */
     public static <R> void respond(StreamObserver<R> observer, CompletableFuture<R> reply) {
-        // Without a handler, onNext throws after the caller has cancelled.
-        ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> {});
         Futures.observe(reply, (value, failure) -> {
             if (failure == null) {
                 observer.onNext(value);

@@ -12,12 +12,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Span;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 
 /** Decodes an answer of the target protocol. It checks syntax and field types; {@code lineage} checks the meaning. */
@@ -51,6 +53,8 @@ public final class EvidenceReader {
                 throw new MalformedAnswerException("the line continues after the JSON object");
             }
             return answer;
+        } catch (StreamConstraintsException e) {
+            throw new LimitExceededException("the target's answer exceeds a limit: " + e.getOriginalMessage());
         } catch (JacksonException e) {
             throw new MalformedAnswerException(e.getOriginalMessage());
         }

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.LimitExceededException;
 
 /** Splits a stream into lines of bounded length, without decoding or copying them. */
 final class LineReader {
@@ -21,7 +22,7 @@ final class LineReader {
 
     /** Returns the next line, which is valid until the next call, or null if the stream ends before a line feed. */
     @Nullable
-    ByteBuffer readLine() throws IOException, MalformedAnswerException {
+    ByteBuffer readLine() throws IOException {
         System.arraycopy(buffer, start, buffer, 0, end - start);
         end -= start;
         start = 0;
@@ -34,7 +35,8 @@ final class LineReader {
                 }
             }
             if (end > maxLineBytes) {
-                throw new MalformedAnswerException("the line exceeds the limit of " + maxLineBytes + " bytes");
+                throw new LimitExceededException(
+                        "a line of the target's output exceeds the limit of " + maxLineBytes + " bytes");
             }
             if (end == buffer.length) {
                 buffer = Arrays.copyOf(buffer, (int) Math.min(2L * end, maxLineBytes + 1L));

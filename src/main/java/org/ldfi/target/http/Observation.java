@@ -6,6 +6,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Results;
+import org.ldfi.target.http.proxy.Run;
 import org.ldfi.target.http.proxy.RunRecord;
 
 /**
@@ -56,6 +57,9 @@ record Observation(
     }
 
     private @Nullable String describeMissingEvidence() {
+        if (record.isTruncated()) {
+            return "the request made more than " + Run.MAX_ATTEMPT_COUNT + " calls, which is all that ldfi records";
+        }
         if (!record.getUntracedCalls().isEmpty()) {
             return "a call arrived without the request's trace context: "
                     + String.join(

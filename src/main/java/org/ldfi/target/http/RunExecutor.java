@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.target.external.ShellCommand;
 import org.ldfi.target.http.proxy.ProxiedService;
 import org.ldfi.target.http.proxy.Run;
@@ -66,14 +67,17 @@ record RunExecutor(ServicesFile file, RunRegistry registry, HttpClient client) {
     }
 
     private Response sendRequest(HttpRequest request, Path bodyFile) throws InterruptedException {
-        CompletableFuture<HttpResponse<Path>> response =
-                client.sendAsync(request, HttpResponse.BodyHandlers.ofFile(bodyFile));
+        CompletableFuture<HttpResponse<Path>> response = client.sendAsync(
+                request, head -> new LimitedBodySubscriber<>(HttpResponse.BodySubscribers.ofFile(bodyFile)));
         long timeoutMs = file.request().timeout().toMillis();
         try {
             return new Response(response.get(timeoutMs, TimeUnit.MILLISECONDS).statusCode(), null);
         } catch (TimeoutException e) {
             return new Response(0, "no response within " + timeoutMs + " ms");
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof LimitExceededException limit) {
+                throw limit;
+            }
             return new Response(0, "the connection closed before the end of the response");
         } finally {
             response.cancel(true);

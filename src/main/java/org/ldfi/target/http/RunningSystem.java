@@ -2,6 +2,7 @@ package org.ldfi.target.http;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
@@ -168,7 +169,10 @@ final class RunningSystem implements AutoCloseable {
                             URI.create(Deployment.formatUrl(instance.upstream()) + readyPath))
                     .timeout(PROBE_TIMEOUT)
                     .build();
-            return client.send(probe, HttpResponse.BodyHandlers.discarding()).statusCode() / 100 == 2;
+            // The timeout ends with the response's head, so the body is not awaited.
+            HttpResponse<InputStream> response = client.send(probe, HttpResponse.BodyHandlers.ofInputStream());
+            response.body().close();
+            return response.statusCode() / 100 == 2;
         } catch (IOException e) {
             return false;
         }

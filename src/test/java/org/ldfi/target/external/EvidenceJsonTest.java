@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 
@@ -105,11 +106,11 @@ class EvidenceJsonTest {
     @Test
     void answersBeyondTheLimitsAreRejected() {
         assertThatThrownBy(() -> EvidenceReader.parseAnswer("{\"x\": " + "[".repeat(100_000)))
-                .isInstanceOf(MalformedAnswerException.class)
+                .isInstanceOf(LimitExceededException.class)
                 .hasMessageContaining("nesting depth");
         String reason = "x".repeat(EvidenceReader.MAX_STRING_LENGTH + 1);
         assertThatThrownBy(() -> EvidenceReader.parseAnswer("{\"id\": 1, \"reason\": \"" + reason + "\"}"))
-                .isInstanceOf(MalformedAnswerException.class)
+                .isInstanceOf(LimitExceededException.class)
                 .hasMessageContaining("length");
     }
 

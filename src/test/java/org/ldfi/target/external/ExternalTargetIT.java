@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
@@ -55,13 +56,21 @@ class ExternalTargetIT {
             read line; printf '{"id": 1, "outcome": "pass"}' | exited with code 0
             read line; echo starting up; cat                 | answer is malformed
             read line; echo '{"id": 9}'; cat                 | id of another experiment
-            read line; cat /dev/zero                         | exceeds the limit of 67108864 bytes
             """)
     void unusableAnswerIsAFailureOfTheTarget(String script, String expectedMessage) {
         try (Target target = openTarget(script, LONG_TIMEOUT)) {
             assertThatThrownBy(() -> target.run(NO_FAULTS))
                     .hasMessageContaining(expectedMessage)
                     .matches(failure -> !((TargetException) failure).isInfrastructureFailure());
+        }
+    }
+
+    @Test
+    void endlessLineIsALimitOfLdfiAndNoFailureOfTheTarget() {
+        try (Target target = openTarget("read line; cat /dev/zero", LONG_TIMEOUT)) {
+            assertThatThrownBy(() -> target.run(NO_FAULTS))
+                    .isInstanceOf(LimitExceededException.class)
+                    .hasMessageContaining("exceeds the limit of 67108864 bytes");
         }
     }
 

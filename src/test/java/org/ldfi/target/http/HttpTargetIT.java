@@ -2,6 +2,7 @@ package org.ldfi.target.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.ldfi.target.http.FakeServices.LONG_TIMEOUT;
 import static org.ldfi.target.http.FakeServices.SHORT_TIMEOUT;
 
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +33,7 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.model.SpanKind;
@@ -315,6 +318,31 @@ class HttpTargetIT {
         assertThatThrownBy(() -> runExperiment(services.createFactory("path: /", "")))
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining("cannot start entry.0, because another process listens");
+    }
+
+    @Test
+    @Timeout(120)
+    void endlessBodyCountsAsReadyAndIsRefusedAsAResponse() throws IOException {
+        services.addService("entry", ", ready: /endless", call -> 200).createContext("/endless", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            while (true) {
+                exchange.getResponseBody().write(new byte[1 << 16]);
+            }
+        });
+        assertThatThrownBy(() -> runExperiment(services.createFactory("path: /endless", "")))
+                .isInstanceOf(LimitExceededException.class)
+                .hasMessageContaining("response exceeds the limit");
+    }
+
+    @Test
+    void endlessOutputOfAServiceIsTruncated() throws IOException {
+        Path logFile = directory.resolve("service.log");
+        ProcessBuilder builder =
+                new ProcessBuilder("sh", "-c", "head -c 70000000 /dev/zero; while sleep 0.1; do echo later; done");
+        try (LoggedProcess process = LoggedProcess.start("service", builder, logFile)) {
+            await().atMost(LONG_TIMEOUT)
+                    .until(() -> process.readLogEnd().endsWith("later") && Files.size(logFile) < 10_000_000);
+        }
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.target.http.proxy.Attempt.Injection;
 import org.ldfi.target.http.proxy.RunRegistry.Decision;
@@ -119,6 +120,8 @@ final class ProxyConnection extends ChannelInboundHandlerAdapter {
             request.headers().remove(HttpHeaderNames.UPGRADE).remove("HTTP2-Settings");
             request.headers().remove(HttpHeaderNames.CONNECTION);
         }
+        // Netty decodes the request target as ISO 8859-1, but encodes it as UTF-8.
+        request.setUri(new String(request.uri().getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8));
         Decision decision = registry.decideRequest(route, request, nameSuffix, caller::close);
         Attempt attempt = decision instanceof Decision.Inject inject ? inject.attempt() : null;
         Injection injection = attempt != null
@@ -259,9 +262,13 @@ final class ProxyConnection extends ChannelInboundHandlerAdapter {
 
     /** The events of the connection to the instance. Those of a connection that has been replaced are disregarded. */
     private final class UpstreamHandler extends ChannelInboundHandlerAdapter {
+        /** Netty's decoder ends a body without a length at any close, so after a reset it would look complete. */
+        private boolean isReset;
+
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             if (context.channel().equals(upstream)
+                    && !isReset
                     && exchange != null
                     && message instanceof HttpObject part
                     && part.decoderResult().isSuccess()) {
@@ -297,6 +304,10 @@ final class ProxyConnection extends ChannelInboundHandlerAdapter {
                     }
                     current.attempt.recordHandlerEnd(Attempt.CLOSED);
                 }
+                if (isReset && !current.injection.isDrop) {
+                    caller.flush();
+                    resetCaller();
+                }
                 current.isResponseEnded = true;
                 finishExchange(current);
                 forwardRequests();
@@ -305,6 +316,7 @@ final class ProxyConnection extends ChannelInboundHandlerAdapter {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            isReset = true;
             context.close();
         }
     }

@@ -50,12 +50,18 @@ public final class ProxyServer implements AutoCloseable {
         return (InetSocketAddress) binding.channel().localAddress();
     }
 
-    /** The limits exceed those of common servers, so that the instance and not the proxy refuses a large head. */
+    /**
+     * The proxy must not refuse what its peers would accept: the limits exceed those of common servers, and a bare line
+     * feed or a redundant Content-Length is tolerated. Each message is encoded again with one framing.
+     */
     static HttpDecoderConfig createDecoderConfig() {
         return new HttpDecoderConfig()
                 .setMaxInitialLineLength(64 << 10)
                 .setMaxHeaderSize(1 << 20)
-                .setMaxChunkSize(64 << 10);
+                .setMaxChunkSize(64 << 10)
+                .setStrictLineParsing(false)
+                .setAllowDuplicateContentLengths(true)
+                .setUseRfc9112TransferEncoding(false);
     }
 
     @Override

@@ -18,8 +18,8 @@ import org.ldfi.target.http.proxy.Attempt.Injection;
 
 /** One request under one fault set, from the client's call until all the work that it caused has ended. Thread-safe. */
 public final class Run {
-    /** Bounds the evidence of a caller that retries without end. Further calls count as untraced. */
-    private static final int MAX_ATTEMPT_COUNT = 10_000;
+    /** Bounds the evidence of a caller that retries without end. Further calls are forwarded and not recorded. */
+    public static final int MAX_ATTEMPT_COUNT = 10_000;
 
     private final String id = UUID.randomUUID().toString();
     private final String clientSpanId = TraceContext.generateId();
@@ -34,6 +34,7 @@ public final class Run {
     private long lastFailureNanos = Long.MIN_VALUE;
     private boolean isLikelyUntracedCaller;
     private boolean hasClientRequest;
+    private boolean isTruncated;
     private boolean isEnded;
     private boolean isAborted = true;
 
@@ -58,7 +59,7 @@ public final class Run {
     public synchronized RunRecord awaitEnd(Duration settleTime, Duration timeout) throws InterruptedException {
         try {
             isAborted = !awaitNone(Attempt::isOpen, settleTime, timeout);
-            return new RunRecord(rootChildren, untracedCalls, isLikelyUntracedCaller, unreachableInstance);
+            return new RunRecord(rootChildren, isTruncated, untracedCalls, isLikelyUntracedCaller, unreachableInstance);
         } finally {
             abort();
         }
@@ -119,6 +120,7 @@ public final class Run {
         Attempt parent = attemptsById.get(parentId);
         Attempt attempt;
         if (attemptsById.size() >= MAX_ATTEMPT_COUNT) {
+            isTruncated = true;
             return null;
         } else if (parent != null) {
             String prefix = parent.path.isEmpty() ? "" : parent.path + "/";

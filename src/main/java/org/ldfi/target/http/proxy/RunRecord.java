@@ -23,6 +23,7 @@ public final class RunRecord {
     private final SortedMap<String, String> attemptSummaries = new TreeMap<>();
     private final SortedSet<String> untracedCalls;
     private final boolean isLikelyUntracedCaller;
+    private final boolean isTruncated;
     private final int rootChildCount;
     private final @Nullable String unreachableInstance;
     private @Nullable String unfinishedPath;
@@ -31,9 +32,11 @@ public final class RunRecord {
 
     RunRecord(
             List<Attempt> rootChildren,
+            boolean isTruncated,
             SortedSet<String> untracedCalls,
             boolean isLikelyUntracedCaller,
             @Nullable String unreachableInstance) {
+        this.isTruncated = isTruncated;
         this.untracedCalls = new TreeSet<>(untracedCalls);
         this.isLikelyUntracedCaller = isLikelyUntracedCaller;
         this.unreachableInstance = unreachableInstance;
@@ -57,6 +60,11 @@ public final class RunRecord {
     /** Returns the names of calls that arrived during the run and could not be placed in any run. */
     public SortedSet<String> getUntracedCalls() {
         return untracedCalls;
+    }
+
+    /** Returns whether the run made more than {@link Run#MAX_ATTEMPT_COUNT} calls. */
+    public boolean isTruncated() {
+        return isTruncated;
     }
 
     /** Returns a guess whether this run made an untraced call. It may order work, but proves nothing. */

@@ -1,6 +1,7 @@
 package org.ldfi.target.http.proxy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,6 +116,44 @@ class ProxyServerTest {
             passText(upstream, caller, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n");
         }
         assertThat(caller.getInputStream().readAllBytes()).isEmpty();
+    }
+
+    @Test
+    void resetInABodyWithoutALengthStaysAReset() throws IOException {
+        writeText(caller, "GET / HTTP/1.0\r\n\r\n");
+        try (Socket upstream = instance.accept()) {
+            readHead(upstream);
+            passText(upstream, caller, "HTTP/1.0 200 OK\r\n\r\nthe first half");
+            upstream.setSoLinger(true, 0);
+        }
+        assertThatThrownBy(() -> caller.getInputStream().read()).isInstanceOf(SocketException.class);
+    }
+
+    @Test
+    void unescapedUtf8InTheRequestTargetIsUnchanged() throws IOException {
+        String request = new String("GET /café?q=東京 HTTP/1.1\r\n\r\n".getBytes(UTF_8), ISO_8859_1);
+        writeText(caller, request);
+        try (Socket upstream = instance.accept()) {
+            expectText(upstream, request);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "HTTP/1.1 200 OK\nContent-Length: 2\n\nok",
+                "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nContent-Length: 2\r\n\r\nok",
+                "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n"
+            })
+    void responseThatClientsTolerateIsForwardedWithOneFraming(String response) throws IOException {
+        writeText(caller, "GET / HTTP/1.1\r\nConnection: close\r\n\r\n");
+        try (Socket upstream = instance.accept()) {
+            readHead(upstream);
+            writeText(upstream, response);
+            assertThat(readHead(caller).lines()).startsWith("HTTP/1.1 200 OK").hasSize(3);
+            assertThat(new String(caller.getInputStream().readAllBytes(), ISO_8859_1))
+                    .contains("ok");
+        }
     }
 
     @Test
