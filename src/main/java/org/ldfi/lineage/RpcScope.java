@@ -4,12 +4,13 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 
 /** An rpc span, or the client, with the requested faults whose subject is its path or a path below it. */
-final class RpcScope {
+public final class RpcScope {
     private final @Nullable RpcScope parent;
     private final String name;
     private final String instance;
@@ -28,11 +29,11 @@ final class RpcScope {
         this.faults = faults;
     }
 
-    static RpcScope createClientScope(List<Fault> faults) {
+    public static RpcScope createClientScope(List<Fault> faults) {
         return new RpcScope(null, "", "", -1, faults);
     }
 
-    RpcScope enterRpc(String rpcName, String rpcInstance) {
+    public RpcScope enterRpc(String rpcName, String rpcInstance) {
         int end = pathLength + 1 + rpcName.length();
         List<Fault> matches = List.of();
         for (int index = 0; index < faults.size(); index++) {
@@ -49,7 +50,7 @@ final class RpcScope {
     }
 
     /** Returns whether the run requested the fault of {@code kind} on this path. */
-    boolean hasFault(FaultKind kind) {
+    public boolean hasFault(FaultKind kind) {
         for (int index = 0; index < faults.size(); index++) {
             if (faults.get(index).kind() == kind && faults.get(index).subject().length() == pathLength) {
                 return true;
@@ -59,7 +60,7 @@ final class RpcScope {
     }
 
     /** Returns whether the run requested a crash before the step {@code stepName} of this rpc's handler. */
-    boolean hasStepFault(String stepName) {
+    public boolean hasStepFault(String stepName) {
         for (Fault fault : faults) {
             if (fault.kind() == FaultKind.CRASH_BEFORE
                     && fault.subject().substring(pathLength).equals(FaultKind.STEP_SEPARATOR + stepName)) {
@@ -67,6 +68,13 @@ final class RpcScope {
             }
         }
         return false;
+    }
+
+    /** Returns whether this rpc goes from a service over one of {@code links}. */
+    public boolean crossesLink(Set<String> links) {
+        return !links.isEmpty()
+                && !getCallerInstance().isEmpty()
+                && links.contains(InjectionPoints.getLink(getCallerInstance(), instance));
     }
 
     /** Returns the instance that sent this rpc, or an empty string for the client. */

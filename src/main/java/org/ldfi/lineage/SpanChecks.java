@@ -5,7 +5,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
@@ -23,37 +22,26 @@ final class SpanChecks {
     private final boolean hasMidRunCrash;
 
     private final boolean attributesTraced;
-    private final Set<String> crashedInstances = new HashSet<>();
-    private final Set<String> downServices = new HashSet<>();
-    private final Set<String> partitionedLinks = new HashSet<>();
+    private final Set<String> crashedInstances;
+    private final Set<String> downServices;
+    private final Set<String> partitionedLinks;
 
     SpanChecks(Experiment experiment, Evidence evidence) {
         this.experiment = experiment;
         this.attributesTraced = evidence.attributesTraced();
-        for (Fault fault : experiment.faults().faults()) {
-            switch (fault.kind()) {
-                case CRASH -> crashedInstances.add(fault.subject());
-                case OUTAGE -> downServices.add(fault.subject());
-                case PARTITION -> partitionedLinks.add(fault.subject());
-                default -> {
-                    // The subject is a path, which RpcScope matches.
-                }
-            }
-        }
+        crashedInstances = experiment.faults().collectSubjects(FaultKind.CRASH);
+        downServices = experiment.faults().collectSubjects(FaultKind.OUTAGE);
+        partitionedLinks = experiment.faults().collectSubjects(FaultKind.PARTITION);
         hasMidRunCrash = experiment.faults().hasMidRunCrash();
     }
 
     /** Returns whether the request reaches an instance that was up at the start of the run. */
     boolean isDelivered(SpanNode node, SpanKind.Rpc rpc) {
-        return !isRequestDropped(node, rpc) && !isDownFromStart(rpc);
+        return !isRequestDropped(node) && !isDownFromStart(rpc);
     }
 
-    private boolean isRequestDropped(SpanNode node, SpanKind.Rpc rpc) {
-        return node.scope.hasFault(FaultKind.DROP_REQUEST)
-                || (!partitionedLinks.isEmpty()
-                        && !node.scope.getCallerInstance().isEmpty()
-                        && partitionedLinks.contains(
-                                InjectionPoints.getLink(node.scope.getCallerInstance(), rpc.instance())));
+    private boolean isRequestDropped(SpanNode node) {
+        return node.scope.hasFault(FaultKind.DROP_REQUEST) || node.scope.crossesLink(partitionedLinks);
     }
 
     private boolean isDownFromStart(SpanKind.Rpc rpc) {
@@ -99,7 +87,7 @@ final class SpanChecks {
 
     private @Nullable String findRpcProblem(SpanNode node, SpanKind.Rpc rpc) {
         String result = node.getResult();
-        boolean isRequestDropped = isRequestDropped(node, rpc);
+        boolean isRequestDropped = isRequestDropped(node);
         boolean isCrashed = isDownFromStart(rpc);
         if ((isRequestDropped || node.scope.hasFault(FaultKind.DROP_RESPONSE))
                 && !result.equals(Results.TIMEOUT)

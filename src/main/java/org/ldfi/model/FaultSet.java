@@ -3,7 +3,9 @@ package org.ldfi.model;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** An immutable set of faults, sorted by id. Sets are ordered by size, then by their faults. */
@@ -41,6 +43,17 @@ public record FaultSet(List<Fault> faults) implements Comparable<FaultSet> {
 
     public boolean hasMidRunCrash() {
         return faults.stream().anyMatch(fault -> fault.kind().isMidRunCrash());
+    }
+
+    /** Returns the subjects of the faults of {@code kind}. */
+    public Set<String> collectSubjects(FaultKind kind) {
+        Set<String> subjects = new HashSet<>();
+        for (Fault fault : faults) {
+            if (fault.kind() == kind) {
+                subjects.add(fault.subject());
+            }
+        }
+        return subjects;
     }
 
     public int countCrashes() {

@@ -1,6 +1,5 @@
 package org.ldfi.lineage.graph;
 
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import org.ldfi.lineage.graph.proto.ActionMessage;
@@ -31,8 +30,7 @@ public final class ActionCodec {
         } else {
             message.setSelectByContext(true);
         }
-        String content = message.build().toByteString().toString(StandardCharsets.ISO_8859_1);
-        return message.setKey(Keys.hashText(content)).build();
+        return message.setKey(ActionKeys.computeKey(action)).build();
     }
 
     static Action decodeAction(ActionMessage message) {

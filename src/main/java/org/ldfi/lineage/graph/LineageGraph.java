@@ -1,5 +1,7 @@
 package org.ldfi.lineage.graph;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import org.ldfi.model.SpanKind;
  */
 public final class LineageGraph {
     private final Long2ObjectMap<State> states = new Long2ObjectOpenHashMap<>();
+    private final Long2LongMap actionKeysByState = new Long2LongOpenHashMap();
     private final Long2ObjectMap<Action> actions = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Rule> rulesByKey = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<KnownPrefix> prefixesByStateKey = new Long2ObjectOpenHashMap<>();
@@ -89,6 +92,11 @@ public final class LineageGraph {
         return prefixesByStateKey.get(stateKey);
     }
 
+    /** Returns the key of the action of the state {@code stateKey}, or 0 if the state is unknown. */
+    long findActionKey(long stateKey) {
+        return actionKeysByState.get(stateKey);
+    }
+
     boolean hasAction(long key) {
         return actions.containsKey(key);
     }
@@ -113,6 +121,7 @@ public final class LineageGraph {
             if (states.containsKey(key)) {
                 continue;
             }
+            actionKeysByState.put(key, fragment.getAlternatives(index + 2));
             Action action = actions.get(fragment.getAlternatives(index + 2));
             if (action instanceof Action.Prefix prefix) {
                 State state = createState(key, rulesByKey.get(prefix.ruleKey()), prefix.stage());

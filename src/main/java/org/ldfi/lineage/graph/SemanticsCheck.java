@@ -5,15 +5,14 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
+import org.ldfi.lineage.RpcScope;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Request;
 import org.ldfi.model.Results;
@@ -29,13 +28,13 @@ final class SemanticsCheck {
     private final Map<String, LongList> additionTimes = new HashMap<>();
     private final List<TraceNode> counterTests = new ArrayList<>();
     private final Set<TraceNode> crashedSteps = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final Set<Fault> faults;
+    private final Set<String> partitionedLinks;
     private final boolean hasMidRunCrash;
 
     private SemanticsCheck(Experiment experiment) {
         request = experiment.request();
         hasMidRunCrash = experiment.faults().hasMidRunCrash();
-        faults = new HashSet<>(experiment.faults().faults());
+        partitionedLinks = experiment.faults().collectSubjects(FaultKind.PARTITION);
     }
 
     /**
@@ -46,33 +45,30 @@ final class SemanticsCheck {
     static Set<TraceNode> checkTrace(Experiment experiment, TraceNode root) {
         SemanticsCheck check = new SemanticsCheck(experiment);
         require(root, root.getKind() instanceof SpanKind.Internal);
-        check.checkSpan(root, "", null);
+        check.checkSpan(root, RpcScope.createClientScope(experiment.faults().faults()));
+        check.additionTimes.values().forEach(times -> times.unstableSort(null));
         check.counterTests.forEach(check::checkCounterTest);
         return check.crashedSteps;
     }
 
-    private void checkSpan(TraceNode span, String pathPrefix, @Nullable String instance) {
+    private void checkSpan(TraceNode span, RpcScope parentScope) {
         List<TraceNode> children = span.getChildren();
         SpanKind kind = span.getKind();
-        String childPrefix = pathPrefix;
-        String childInstance = instance;
+        RpcScope scope = parentScope;
         if (kind instanceof SpanKind.Rpc rpc) {
-            String path = pathPrefix + span.getName();
-            boolean dropped = faults.contains(new Fault(FaultKind.DROP_REQUEST, path))
-                    || faults.contains(new Fault(FaultKind.DROP_RESPONSE, path))
-                    || (instance != null
-                            && faults.contains(
-                                    new Fault(FaultKind.PARTITION, InjectionPoints.getLink(instance, rpc.instance()))));
+            scope = parentScope.enterRpc(span.getName(), rpc.instance());
+            boolean dropped = scope.hasFault(FaultKind.DROP_REQUEST)
+                    || scope.hasFault(FaultKind.DROP_RESPONSE)
+                    || scope.crossesLink(partitionedLinks);
             if (hasMidRunCrash && !children.isEmpty()) {
-                dropped |= faults.contains(new Fault(FaultKind.CRASH_DURING, path));
-                InjectionPoints.listSteps(children.get(0)).stream()
-                        .filter(step -> faults.contains(
-                                new Fault(FaultKind.CRASH_BEFORE, path + FaultKind.STEP_SEPARATOR + step.getName())))
-                        .forEach(crashedSteps::add);
+                dropped |= scope.hasFault(FaultKind.CRASH_DURING);
+                for (TraceNode step : InjectionPoints.listSteps(children.get(0))) {
+                    if (scope.hasStepFault(step.getName())) {
+                        crashedSteps.add(step);
+                    }
+                }
             }
             checkRpc(span, rpc, dropped);
-            childInstance = rpc.instance();
-            childPrefix = children.isEmpty() ? path : path + "/";
         } else if (kind instanceof SpanKind.Deadline deadline) {
             require(span, children.size() == 1 && children.get(0).getStartMs() == span.getStartMs());
             checkLimit(span, deadline.timeoutMs(), children.get(0).getResult(), getEndMs(children.get(0)));
@@ -86,8 +82,8 @@ final class SemanticsCheck {
         } else if (kind instanceof SpanKind.AttributeTest test) {
             checkLeaf(span, String.valueOf(test.matches(request)));
         }
-        for (TraceNode child : children) {
-            checkSpan(child, childPrefix, childInstance);
+        for (int index = 0; index < children.size(); index++) {
+            checkSpan(children.get(index), scope);
         }
     }
 
@@ -154,12 +150,11 @@ final class SemanticsCheck {
 
     private void checkCounterTest(TraceNode span) {
         SpanKind.CounterTest test = (SpanKind.CounterTest) span.getKind();
-        long count = additionTimes
-                .getOrDefault(test.key(), LongList.of())
-                .longStream()
-                .filter(timeMs -> test.isFinal() || timeMs < span.getStartMs())
-                .count();
-        checkLeaf(span, String.valueOf(count >= test.atLeast()));
+        LongList timesMs = additionTimes.getOrDefault(test.key(), LongList.of());
+        boolean isReached = test.atLeast() <= 0
+                || (timesMs.size() >= test.atLeast()
+                        && (test.isFinal() || timesMs.getLong(test.atLeast() - 1) < span.getStartMs()));
+        checkLeaf(span, String.valueOf(isReached));
     }
 
     private static void checkLeaf(TraceNode span, String expectedResult) {

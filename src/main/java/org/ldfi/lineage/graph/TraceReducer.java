@@ -1,7 +1,7 @@
 package org.ldfi.lineage.graph;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.ldfi.lineage.InjectionPoints;
-import org.ldfi.lineage.graph.proto.ActionMessage;
 import org.ldfi.lineage.graph.proto.Fragment;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
@@ -26,7 +25,7 @@ final class TraceReducer {
 
     private final LineageGraph graph;
     private final Fragment.Builder fragment = Fragment.newBuilder();
-    private final Long2ObjectMap<Action> newStates = new Long2ObjectOpenHashMap<>();
+    private final Long2LongMap newActionKeysByState = new Long2LongOpenHashMap();
     private final LongSet newActions = new LongOpenHashSet();
 
     private final Set<TraceNode> crashedSteps;
@@ -194,18 +193,26 @@ final class TraceReducer {
     /** Returns the key of the state that the alternative leads to. */
     private long addAlternative(TraceNode span, long sourceKey, long guard, Action action) {
         long key = Keys.getStateKey(sourceKey, guard);
-        State known = graph.findState(key);
-        Action expected = known != null ? known.action : newStates.putIfAbsent(key, action);
-        if (expected == null) {
-            ActionMessage message = ActionCodec.encodeAction(action);
-            if (!graph.hasAction(message.getKey()) && newActions.add(message.getKey())) {
-                fragment.addActions(message);
-            }
-            fragment.addAlternatives(sourceKey).addAlternatives(guard).addAlternatives(message.getKey());
-        } else if (!expected.equals(action)
-                && !(action instanceof Action.Prefix prefix && expected.equals(prefix.stage()))) {
-            throw createContradiction(span);
+        long actionKey = ActionKeys.computeKey(action);
+        // A deep comparison with the known action would take a cache miss for each of its objects.
+        if (graph.findActionKey(key) != actionKey) {
+            addUnknownAlternative(span, sourceKey, guard, action, actionKey);
         }
         return key;
+    }
+
+    private void addUnknownAlternative(TraceNode span, long sourceKey, long guard, Action action, long actionKey) {
+        long key = Keys.getStateKey(sourceKey, guard);
+        long expectedKey = graph.findActionKey(key) != 0
+                ? graph.findActionKey(key)
+                : newActionKeysByState.putIfAbsent(key, actionKey);
+        if (expectedKey == 0) {
+            if (!graph.hasAction(actionKey) && newActions.add(actionKey)) {
+                fragment.addActions(ActionCodec.encodeAction(action));
+            }
+            fragment.addAlternatives(sourceKey).addAlternatives(guard).addAlternatives(actionKey);
+        } else if (expectedKey != actionKey) {
+            throw createContradiction(span);
+        }
     }
 }
