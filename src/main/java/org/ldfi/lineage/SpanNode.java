@@ -19,6 +19,9 @@ final class SpanNode implements TraceNode {
     List<SpanNode> children = NO_CHILDREN;
     /** A hash of the names from the root down to this span. */
     long positionHash;
+
+    int depth;
+
     /** The nearest enclosing rpc span. */
     RpcScope scope;
 
@@ -49,7 +52,10 @@ final class SpanNode implements TraceNode {
         }
         for (int right = 1; right < children.size(); right++) {
             for (int left = 0; left < right; left++) {
-                if (children.get(left).getName().equals(children.get(right).getName())) {
+                String leftName = children.get(left).getName();
+                String rightName = children.get(right).getName();
+                // The digest has cached the hash codes; the characters are rarely in the processor's cache.
+                if (leftName.hashCode() == rightName.hashCode() && leftName.equals(rightName)) {
                     return true;
                 }
             }

@@ -1,8 +1,9 @@
 package org.ldfi.lineage;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.ldfi.model.SpanKind;
 
 /** Links a run's spans into a tree, checks each and sums their digest, in one pass without recursion. */
 final class SpanTree {
-    /** The first failed check in breadth-first order, which does not depend on span order or ids. */
+    /** The first failed check among those nearest to the root, which does not depend on span order or ids. */
     record Problem(String description, @Nullable SpanNode node) {}
 
     private final SpanNode[] nodes;
@@ -109,43 +110,48 @@ final class SpanTree {
             recordProblem("a root span that is not internal", treeRoot);
         }
         Set<RpcScope> paths = new ObjectOpenHashSet<>(nodes.length / 4);
-        SpanNode[] queue = new SpanNode[nodes.length];
-        queue[0] = treeRoot;
+        // Depth first, because most targets list spans in that order, and so the memory is read in sequence.
+        ObjectArrayList<SpanNode> stack = ObjectArrayList.of(treeRoot);
+        List<SpanNode> visitedNodes = new ArrayList<>(nodes.length);
         treeRoot.positionHash = EvidenceDigest.hashPosition(0, treeRoot.span);
-        int queueSize = 1;
-        for (int head = 0; head < queueSize; head++) {
-            SpanNode node = queue[head];
-            digest += EvidenceDigest.hashSpan(node.positionHash, node.span);
-            if (node.getKind() instanceof SpanKind.Rpc rpc) {
-
-                node.scope = node.scope.enterRpc(node.getName(), rpc.instance());
-                if (!paths.add(node.scope)) {
-                    recordProblem("two rpc spans with the same path", node);
-                }
-            }
-            recordProblem(checks.findProblem(node), node);
-            if (node.hasRepeatedChildName()) {
-                recordProblem("two children with the same name", node);
-            }
-            node.sortChildren();
-            int childCount = node.children.size();
-            for (int index = 0; index < childCount; index++) {
+        while (!stack.isEmpty()) {
+            SpanNode node = stack.pop();
+            visitedNodes.add(node);
+            checkNode(node, paths);
+            for (int index = node.children.size() - 1; index >= 0; index--) {
                 SpanNode child = node.children.get(index);
                 child.scope = node.scope;
+                child.depth = node.depth + 1;
                 child.positionHash = EvidenceDigest.hashPosition(node.positionHash, child.span);
-                queue[queueSize++] = child;
+                stack.push(child);
             }
         }
-        if (queueSize < nodes.length) {
+        if (visitedNodes.size() < nodes.length) {
             recordProblem("a span whose parent is absent or is its descendant", null);
         }
         if (problem == null && crashChecks != null) {
-            problem = crashChecks.findProblem(Arrays.asList(queue));
+            problem = crashChecks.findProblem(visitedNodes);
         }
     }
 
+    private void checkNode(SpanNode node, Set<RpcScope> paths) {
+        digest += EvidenceDigest.hashSpan(node.positionHash, node.span);
+        if (node.getKind() instanceof SpanKind.Rpc rpc) {
+            node.scope = node.scope.enterRpc(node.getName(), rpc.instance());
+            if (!paths.add(node.scope)) {
+                recordProblem("two rpc spans with the same path", node);
+            }
+        }
+        recordProblem(checks.findProblem(node), node);
+        if (node.hasRepeatedChildName()) {
+            recordProblem("two children with the same name", node);
+        }
+        node.sortChildren();
+    }
+
     private void recordProblem(@Nullable String description, @Nullable SpanNode node) {
-        if (description != null && problem == null) {
+        if (description != null
+                && (problem == null || (node != null && problem.node() != null && node.depth < problem.node().depth))) {
             problem = new Problem(description, node);
         }
     }

@@ -23,7 +23,13 @@ final class TraceReducer {
 
     private static final Action.Stage NO_CHILDREN = new Action.Stage(0, List.of(), null);
 
+    private static final int BATCH_SIZE = 128;
+
+    private record Alternative(
+            TraceNode span, long sourceKey, long guard, long stateKey, Action action, long actionKey) {}
+
     private final LineageGraph graph;
+    private final List<Alternative> batch = new ArrayList<>();
     private final Fragment.Builder fragment = Fragment.newBuilder();
     private final Long2LongMap newActionKeysByState = new Long2LongOpenHashMap();
     private final LongSet newActions = new LongOpenHashSet();
@@ -39,6 +45,7 @@ final class TraceReducer {
     static Fragment.Builder reduceTrace(LineageGraph graph, TraceNode root, Set<TraceNode> crashedSteps) {
         TraceReducer reducer = new TraceReducer(graph, crashedSteps);
         reducer.reduceRule(root, RuleScope.ROOT, 0, false);
+        reducer.flushBatch();
         return reducer.fragment;
     }
 
@@ -62,7 +69,7 @@ final class TraceReducer {
         int first = 0;
         while (first < children.size()) {
             int number = children.get(first).getStage();
-            List<ChildSpec> specs = new ArrayList<>();
+            List<ChildSpec> specs = new ArrayList<>(1);
             for (int index = first;
                     index < children.size() && children.get(index).getStage() == number;
                     index++) {
@@ -193,26 +200,38 @@ final class TraceReducer {
     /** Returns the key of the state that the alternative leads to. */
     private long addAlternative(TraceNode span, long sourceKey, long guard, Action action) {
         long key = Keys.getStateKey(sourceKey, guard);
-        long actionKey = ActionKeys.computeKey(action);
-        // A deep comparison with the known action would take a cache miss for each of its objects.
-        if (graph.findActionKey(key) != actionKey) {
-            addUnknownAlternative(span, sourceKey, guard, action, actionKey);
+        batch.add(new Alternative(span, sourceKey, guard, key, action, ActionKeys.computeKey(action)));
+        if (batch.size() == BATCH_SIZE) {
+            flushBatch();
         }
         return key;
     }
 
-    private void addUnknownAlternative(TraceNode span, long sourceKey, long guard, Action action, long actionKey) {
-        long key = Keys.getStateKey(sourceKey, guard);
-        long expectedKey = graph.findActionKey(key) != 0
-                ? graph.findActionKey(key)
-                : newActionKeysByState.putIfAbsent(key, actionKey);
-        if (expectedKey == 0) {
-            if (!graph.hasAction(actionKey) && newActions.add(actionKey)) {
-                fragment.addActions(ActionCodec.encodeAction(action));
+    /** Nearly every lookup misses the processor's cache, and in one short loop the misses overlap. */
+    private void flushBatch() {
+        for (Alternative alternative : batch) {
+            long knownKey = graph.findActionKey(alternative.stateKey());
+            if (knownKey == 0) {
+                addNewAlternative(alternative);
+            } else if (knownKey != alternative.actionKey()) {
+                throw createContradiction(alternative.span());
             }
-            fragment.addAlternatives(sourceKey).addAlternatives(guard).addAlternatives(actionKey);
-        } else if (expectedKey != actionKey) {
-            throw createContradiction(span);
+        }
+        batch.clear();
+    }
+
+    private void addNewAlternative(Alternative alternative) {
+        long actionKey = alternative.actionKey();
+        long earlierKey = newActionKeysByState.putIfAbsent(alternative.stateKey(), actionKey);
+        if (earlierKey == 0) {
+            if (!graph.hasAction(actionKey) && newActions.add(actionKey)) {
+                fragment.addActions(ActionCodec.encodeAction(alternative.action()));
+            }
+            fragment.addAlternatives(alternative.sourceKey())
+                    .addAlternatives(alternative.guard())
+                    .addAlternatives(actionKey);
+        } else if (earlierKey != actionKey) {
+            throw createContradiction(alternative.span());
         }
     }
 }

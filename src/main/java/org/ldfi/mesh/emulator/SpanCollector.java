@@ -19,6 +19,7 @@ final class SpanCollector {
 
     private @Nullable Span[] spans = new Span[INITIAL_CAPACITY];
     private int[] serviceIndexes = new int[INITIAL_CAPACITY];
+    private int[] parentIds = new int[INITIAL_CAPACITY];
     private int spanCount;
 
     void addSpan(int serviceIndex, Span span) {
@@ -26,7 +27,9 @@ final class SpanCollector {
         if (id >= spans.length) {
             spans = Arrays.copyOf(spans, 2 * id);
             serviceIndexes = Arrays.copyOf(serviceIndexes, 2 * id);
+            parentIds = Arrays.copyOf(parentIds, 2 * id);
         }
+        parentIds[id] = (int) span.parent();
         spans[id] = span;
         serviceIndexes[id] = serviceIndex;
         spanCount++;
@@ -40,7 +43,7 @@ final class SpanCollector {
         int[] firstChildren = new int[spanCount];
         int[] nextSiblings = new int[spanCount];
         for (int id = spanCount - 1; id > 0; id--) {
-            int parent = (int) getSpan(id).parent();
+            int parent = parentIds[id];
             nextSiblings[id] = firstChildren[parent];
             firstChildren[parent] = id;
         }

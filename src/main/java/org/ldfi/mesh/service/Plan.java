@@ -1,5 +1,6 @@
 package org.ldfi.mesh.service;
 
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,12 @@ abstract class Plan {
 
     /** The span's name and group, and the map that applies to its result. */
     record Header(String name, @Nullable String group, Map<Result, Result> resultMap) {
+        Header {
+            // Equal names and empty maps become one object each: cache misses bound the speed of a run.
+            name = name.intern();
+            resultMap = resultMap.isEmpty() ? Map.of() : new EnumMap<>(resultMap);
+        }
+
         static Header of(String name) {
             return new Header(name, null, Map.of());
         }

@@ -51,7 +51,7 @@ final class PlanCompiler {
             addRange(children, steps, rangeStart, steps.size());
         }
         return new SequencePlan(
-                Plan.Header.of("handler"), endpoint.latencyMs(), children, new RuleTable(endpoint.rules(), children));
+                Plan.Header.of("handler"), endpoint.latencyMs(), children, RuleTable.of(endpoint.rules(), children));
     }
 
     private void addHalves(List<Plan> plans, List<Step> steps, int from, int to) {
@@ -115,7 +115,7 @@ final class PlanCompiler {
             }
             return parallel.isRace()
                     ? new RacePlan(header, branches, 0, Result.FAILURES, parallel.minSuccess(), Result.ERROR)
-                    : new JoinPlan(header, branches, parallel.minSuccess(), new RuleTable(parallel.rules(), branches));
+                    : new JoinPlan(header, branches, parallel.minSuccess(), RuleTable.of(parallel.rules(), branches));
         }
         return new IncrementPlan(header, counters.apply(((Action.Increment) action).counter()));
     }

@@ -15,7 +15,11 @@ final class RuleTable {
     private final int[][] childIndexes;
     private final int[][] resultMasks;
 
-    RuleTable(List<Rule> rules, List<Plan> children) {
+    static RuleTable of(List<Rule> rules, List<Plan> children) {
+        return rules.isEmpty() ? EMPTY : new RuleTable(rules, children);
+    }
+
+    private RuleTable(List<Rule> rules, List<Plan> children) {
         List<String> names = children.stream().map(child -> child.header.name()).toList();
         this.rules = rules;
         childCount = children.size();
