@@ -30,11 +30,11 @@ def is_plant_detected(output_directory: Path, patch: Path) -> bool:
     directory = output_directory / patch.stem
     source_directory, log_path = directory / "source", directory / "output.log"
     copy_sources(source_directory)
-    options = ["--jar", "target/ldfi.jar", *read_header(patch, "Options").split()]
+    script, *options = read_header(patch, "Command").split()
     commands: list[list[str | Path]] = [
         ["git", "apply", patch],
         ["mvn", "-q", "-B", "-Dmaven.test.skip=true", "package"],
-        [DIRECTORY / "run_local.py", "--output", directory / "run", *options],
+        [DIRECTORY / script, "--jar", "target/ldfi.jar", "--output", directory / "run", *options],
     ]
     with log_path.open("wb") as log:
         for command in commands:

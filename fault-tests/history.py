@@ -72,3 +72,11 @@ def read_json_lines(path: Path) -> Iterator[Json]:
             if version != FORMAT_VERSION:
                 raise ValueError(f"{path}: format_version is {version}, expected {FORMAT_VERSION}")
             yield record
+
+
+def read_faults(run_directory: Path) -> list[Fault]:
+    return [Fault(**record) for record in read_json_lines(run_directory / FAULT_LOG)]
+
+
+def read_operations(run_directory: Path) -> list[Operation]:
+    return [Operation(**record) for record in read_json_lines(run_directory / CLIENT_HISTORY)]

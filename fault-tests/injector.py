@@ -6,6 +6,7 @@ from contextlib import contextmanager
 
 from history import Fault, Recorder, get_time_ms
 from local_cluster import LocalCluster, Node
+from rollback import ROLLBACK_KIND
 
 
 class Injector:
@@ -26,7 +27,7 @@ class Injector:
             node.stop_process()
         for disk in disks:
             disk.remount()
-        with self._log_fault(kind, nodes):
+        with self.log_fault(kind, nodes):
             yield
         for node in nodes:
             node.start_process()
@@ -34,7 +35,7 @@ class Injector:
     @contextmanager
     def terminate(self, node: Node) -> Iterator[None]:
         node.stop_process(signal.SIGTERM)
-        with self._log_fault("terminate", [node]):
+        with self.log_fault("terminate", [node]):
             yield
         node.start_process()
 
@@ -42,7 +43,7 @@ class Injector:
     def pause(self, nodes: Sequence[Node]) -> Iterator[None]:
         for node in nodes:
             node.pause_process()
-        with self._log_fault("pause", nodes):
+        with self.log_fault("pause", nodes):
             yield
         for node in nodes:
             node.resume_process()
@@ -54,23 +55,29 @@ class Injector:
         if not one_way:
             conditions.update({node: match_sources(other_nodes) for node in nodes})
         with self._drop_packets(conditions):
-            with self._log_fault("one-way-partition" if one_way else "partition", nodes, other_nodes):
+            with self.log_fault("one-way-partition" if one_way else "partition", nodes, other_nodes):
                 yield
 
     @contextmanager
     def lose_packets(self, nodes: Sequence[Node], loss_percent: int) -> Iterator[None]:
         with self._drop_packets(dict.fromkeys(nodes, f"numgen random mod 100 < {loss_percent}")):
-            with self._log_fault("packet-loss", nodes):
+            with self.log_fault("packet-loss", nodes):
                 yield
 
     @contextmanager
     def fill_disks(self, nodes: Sequence[Node]) -> Iterator[None]:
         for node in nodes:
             self._cluster.disks[node].fill_free_space()
-        with self._log_fault("full-disk", nodes):
+        with self.log_fault("full-disk", nodes):
             yield
         for node in nodes:
             self._cluster.disks[node].release_filled_space()
+
+    @contextmanager
+    def log_rollback(self, start_ms: int) -> Iterator[None]:
+        """Allows the loss of what is acknowledged from start_ms until the block ends."""
+        yield
+        self._recorder.append_record(Fault(ROLLBACK_KIND, [], start_ms, get_time_ms()))
 
     @contextmanager
     def _drop_packets(self, conditions: dict[Node, str]) -> Iterator[None]:
@@ -82,7 +89,7 @@ class Injector:
             node.delete_drop_rule(table)
 
     @contextmanager
-    def _log_fault(self, kind: str, nodes: Sequence[Node], other_nodes: Sequence[Node] = ()) -> Iterator[None]:
+    def log_fault(self, kind: str, nodes: Sequence[Node], other_nodes: Sequence[Node] = ()) -> Iterator[None]:
         self.fault_count += 1
         start_ms = get_time_ms() + 1
         yield

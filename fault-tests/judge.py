@@ -19,6 +19,8 @@ CHECKS: tuple[Callable[[RunRecord], Iterator[str]], ...] = (
     result_checks.check_acknowledged_results_are_exported,
     result_checks.check_acknowledgements_have_a_majority,
     status_checks.check_submissions_are_durable_and_unique,
+    status_checks.check_repeated_key_gives_the_same_campaign,
+    status_checks.check_restore_serves_the_backup,
     status_checks.check_reads_never_go_back,
     status_checks.check_reads_include_acknowledged_results,
     result_checks.check_findings_failed_twice,

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from disk import Disk, run_command
 from history import WORKER_HISTORY_DIRECTORY
+from namespaces import mount_temporary_directories
 from tls_probe import Address, create_context
 
 # A documentation range (RFC 5737). The bridge has no route to any other network.
@@ -62,6 +63,11 @@ class Node:
     def delete_drop_rule(self, table: str) -> None:
         run_command(*self.command_prefix, "nft", "delete", "table", "ip", table)
 
+    def change_host(self, host: str) -> None:
+        setup = f"address delete {self.host}/24 dev eth0\naddress add {host}/24 dev eth0\n"
+        run_command(*self.command_prefix, "ip", "-batch", "-", input_text=setup)
+        self.host = host
+
     def list_listening_addresses(self) -> list[Address]:
         lines = run_command(*self.command_prefix, "ss", "--listening", "--tcp", "--numeric", "--no-header").splitlines()
         return [(self.host, int(line.split()[3].rpartition(":")[2])) for line in lines]
@@ -71,17 +77,16 @@ class LocalCluster:
     def __init__(
         self, program: Path, run_directory: Path, coordinator_count: int, worker_count: int, snapshot_threshold: int
     ) -> None:
-        # The disk images and the private keys are in a tmpfs, which ends with the mount namespace. The JVM's
-        # performance data needs one too, because its file names are pids, which repeat in other pid namespaces.
+        # It holds the disk images and the private keys.
         state_directory = run_directory / "state"
-        for directory in (state_directory, Path("/run/netns"), Path("/tmp/hsperfdata_root")):
-            directory.mkdir(exist_ok=True)
-            run_command("mount", "-t", "tmpfs", "tmpfs", directory)
+        mount_temporary_directories(state_directory, Path("/run/netns"))
         for name in ("logs", WORKER_HISTORY_DIRECTORY):
             (run_directory / name).mkdir()
         setup = f"link set lo up\nlink add cluster up type bridge\naddress add {SUBNET_PREFIX}254/24 dev cluster\n"
         run_command("ip", "-batch", "-", input_text=setup)
         self.directory = state_directory / "cluster"
+        self.backup_path = state_directory / "backup"
+        self._unused_hosts = (f"{SUBNET_PREFIX}{number}" for number in range(100, 254))
         self.disks: dict[Node, Disk] = {}
         self.workers: list[Node] = []
 
@@ -107,6 +112,9 @@ class LocalCluster:
             *("--workers", worker_count, "--slots", WORKER_SLOT_COUNT, "--snapshot-threshold", snapshot_threshold),
         )
         self._tls_context = create_context(self.directory, self.directory / "tls" / "client.crt")
+
+    def allocate_host(self) -> str:
+        return next(self._unused_hosts)
 
     def read_metrics(self, coordinator: Node) -> dict[str, float]:
         """Returns no metrics if the coordinator does not answer."""

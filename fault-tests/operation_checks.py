@@ -12,6 +12,7 @@ ALLOWED_EXIT_CODES: dict[str, set[int | None]] = {
     "cluster status": {0},
     "wait": {0, 1, 3, None},
     "export": {0, 1, 3},
+    "cancel": {0, 3},
     "fault-sets": {0},
     "experiments": {0},
     "node exit": set(),
@@ -34,7 +35,8 @@ def check_cluster_recovers(run: RunRecord) -> Iterator[str]:
 
 def check_exit_codes(run: RunRecord) -> Iterator[str]:
     for operation in run.operations:
-        if operation.name in ALLOWED_EXIT_CODES and operation.exit_code not in ALLOWED_EXIT_CODES[operation.name]:
+        exit_codes = operation.parameters.get("expected_exit_codes", ALLOWED_EXIT_CODES.get(operation.name))
+        if exit_codes is not None and operation.exit_code not in exit_codes:
             yield f"unexpected exit code: {operation}"
 
 

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from load import get_replay_identity
+from rollback import ROLLED_BACK_PREFIX
 from run_record import SAVED_DISPOSITIONS, Campaign, Experiment, Export, RunRecord, parse_experiment, parse_judgement
 from topology import Topology
 
@@ -23,7 +24,7 @@ def check_acknowledged_results_are_exported(run: RunRecord) -> Iterator[str]:
 
 def check_acknowledgements_have_a_majority(run: RunRecord) -> Iterator[str]:
     for report in run.select_timed_reports(run.reports):
-        if report.disposition == "counted" and report.acknowledged_ms:
+        if report.disposition in ("counted", f"{ROLLED_BACK_PREFIX}counted") and report.acknowledged_ms:
             topology = Topology(run, report.sent_ms, report.acknowledged_ms)
             if topology.faults and not topology.can_reach_majority(report.worker):
                 yield f"{report} was acknowledged without a majority: {topology}"

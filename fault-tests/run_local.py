@@ -11,18 +11,18 @@ import time
 from pathlib import Path
 
 import judge
+import namespaces
 from history import FAULT_LOG, Operation, Recorder, get_time_ms
 from injector import Injector
 from load import Load
 from local_cluster import LocalCluster, Node
+from repair_scenarios import REPAIR_SCENARIOS
 from scenarios import ALL_SCENARIOS, QUICK_SCENARIOS, Context, Scenario
 from tls_probe import probe_ports
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 RECOVERY_TIMEOUT_S = 180
-UNSHARE_COMMAND = ["unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"]
-NAMESPACE_VARIABLE = "LDFI_FAULT_TEST_IN_NAMESPACES"
-SCENARIOS_BY_NAME = {scenario.__name__: scenario for scenario in ALL_SCENARIOS}
+SCENARIOS_BY_NAME = {scenario.__name__: scenario for scenario in ALL_SCENARIOS + REPAIR_SCENARIOS}
 
 
 def parse_options() -> argparse.Namespace:
@@ -96,21 +96,15 @@ def run_scenarios(options: argparse.Namespace, program: Path, scenarios: list[Sc
         node.stop_process()
 
 
-def has_privileges() -> bool:
-    return os.access("/dev/loop-control", os.W_OK) and subprocess.run([*UNSHARE_COMMAND, "true"]).returncode == 0
-
-
 def main() -> int:
     options = parse_options()
-    if os.environ.get(NAMESPACE_VARIABLE) is None:
-        if not has_privileges():
+    if not namespaces.is_in_namespaces():
+        if not namespaces.has_privileges():
             print(f"fault test {'skipped' if options.quick else 'refused'}: it needs root, namespaces and loop devices")
             return 0 if options.quick else 2
         if options.jar is None:
             subprocess.run([REPOSITORY / "ldfi", "--version"], check=True, stdout=subprocess.DEVNULL)
-        os.environ[NAMESPACE_VARIABLE] = "1"
-        # Every process, mount and network device of the run ends with the first process of the new namespaces.
-        os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, *sys.argv])
+        namespaces.restart_in_namespaces()
     options.output = options.output.resolve()
     options.output.mkdir(parents=True)
     program = install_program(options.jar, options.output / "program")
@@ -119,7 +113,10 @@ def main() -> int:
         scenarios = [SCENARIOS_BY_NAME[name] for name in options.scenario]
     else:
         scenarios = list(QUICK_SCENARIOS if options.quick else ALL_SCENARIOS)
-        random.Random(options.seed).shuffle(scenarios)
+        generator = random.Random(options.seed)
+        generator.shuffle(scenarios)
+        if not options.quick:
+            scenarios += generator.sample(REPAIR_SCENARIOS, len(REPAIR_SCENARIOS))
     run_scenarios(options, program, scenarios)
     return judge.judge_directory(options.output)
 

@@ -3,13 +3,14 @@
 import gzip
 import json
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
 import history
 from history import Fault, Json, Operation, read_json_lines
+from rollback import ROLLED_BACK_PREFIX, mark_rolled_back_operations, overlaps_rollback
 from workloads import WORKLOADS, FaultSet, Workload
 
 SAVED_DISPOSITIONS = ("counted", "duplicate")
@@ -50,7 +51,7 @@ class Export:
 
 @dataclass(frozen=True)
 class Campaign:
-    """An acknowledged submission. start_ms is the start of the first attempt to submit its key."""
+    """The first acknowledged submission of a key. start_ms is the start of the first attempt to submit that key."""
 
     campaign_id: int
     key: str
@@ -128,6 +129,14 @@ def read_reports(path: Path) -> list[Report]:
     return list(reports.values())
 
 
+def mark_rolled_back_report(faults: list[Fault], report: Report) -> Report:
+    """Prefixes the disposition of a saved result that a rollback may have lost."""
+    if report.disposition in SAVED_DISPOSITIONS and report.acknowledged_ms:
+        if overlaps_rollback(faults, report.sent_ms, report.acknowledged_ms):
+            return replace(report, disposition=f"{ROLLED_BACK_PREFIX}{report.disposition}")
+    return report
+
+
 def read_export(directory: Path) -> Export | None:
     if not (directory / "experiments.jsonl.gz").exists():
         return None
@@ -142,23 +151,24 @@ def read_export(directory: Path) -> Export | None:
 
 def read_run(directory: Path) -> RunRecord:
     cluster = json.loads((directory / history.CLUSTER_FILE).read_bytes())
-    operations = [Operation(**record) for record in read_json_lines(directory / history.CLIENT_HISTORY)]
-    campaigns = []
+    faults = history.read_faults(directory)
+    operations = mark_rolled_back_operations(faults, history.read_operations(directory))
+    campaigns: dict[str, Campaign] = {}
     first_attempt_ms: dict[str, int] = {}
     for operation in operations:
-        if operation.name == "submit":
+        if operation.name.removeprefix(ROLLED_BACK_PREFIX) == "submit":
             key, workload_name = operation.parameters["key"], operation.parameters["workload"]
             start_ms = first_attempt_ms.setdefault(key, operation.start_ms)
-            if operation.exit_code == 0:
+            if operation.name == "submit" and operation.exit_code == 0 and key not in campaigns:
                 export = read_export(directory / history.EXPORT_DIRECTORY / key)
-                campaigns.append(Campaign(operation.response, key, workload_name, start_ms, operation.end_ms, export))
+                campaigns[key] = Campaign(operation.response, key, workload_name, start_ms, operation.end_ms, export)
     worker_paths = sorted((directory / history.WORKER_HISTORY_DIRECTORY).iterdir())
     return RunRecord(
         coordinators=[node["name"] for node in cluster["coordinators"]],
         worker_count=cluster["worker_count"],
         min_workers=cluster["min_workers"],
-        faults=[Fault(**record) for record in read_json_lines(directory / history.FAULT_LOG)],
+        faults=faults,
         operations=operations,
-        reports=[report for path in worker_paths for report in read_reports(path)],
-        campaigns=campaigns,
+        reports=[mark_rolled_back_report(faults, report) for path in worker_paths for report in read_reports(path)],
+        campaigns=list(campaigns.values()),
     )

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from history import Json, Operation
+from rollback import ROLLED_BACK_PREFIX
 from run_record import SAVED_DISPOSITIONS, Campaign, Experiment, RunRecord
 from topology import Topology
 
@@ -62,6 +63,31 @@ def check_submissions_are_durable_and_unique(run: RunRecord) -> Iterator[str]:
                 yield f"{campaign} has id {ids_by_key.get(campaign.key)} in the status at {read.end_ms}"
 
 
+def check_repeated_key_gives_the_same_campaign(run: RunRecord) -> Iterator[str]:
+    campaigns = {campaign.key: campaign for campaign in run.campaigns}
+    for submission in run.list_answered_operations("submit"):
+        if submission.response != (campaign := campaigns[submission.parameters["key"]]).campaign_id:
+            yield f"{campaign} has id {submission.response} in the submission at {submission.end_ms}"
+
+
+def check_restore_serves_the_backup(run: RunRecord) -> Iterator[str]:
+    """After a restore of the latest backup, a key that was only submitted between the two commands is unknown."""
+    submissions = run.list_operations("submit") + run.list_operations(f"{ROLLED_BACK_PREFIX}submit")
+    for restore in run.list_answered_operations("cluster restore"):
+        backups = run.list_answered_operations("cluster backup")
+        backup_end_ms = max(backup.end_ms for backup in backups if backup.end_ms <= restore.start_ms)
+        for read in run.list_answered_operations("status"):
+            if read.start_ms >= restore.end_ms:
+                possible_keys = {
+                    call.parameters["key"]
+                    for call in submissions
+                    if call.start_ms <= backup_end_ms
+                    or (restore.end_ms <= call.end_ms and call.start_ms <= read.end_ms)
+                }
+                if unexpected_keys := {status["key"] for status in read.response} - possible_keys:
+                    yield f"the status at {read.end_ms} has {sorted(unexpected_keys)}, which the backup does not hold"
+
+
 def check_reads_show_the_expected_verdict(run: RunRecord) -> Iterator[str]:
     campaigns = {campaign.key: campaign for campaign in run.campaigns}
     verdicts = {(s["key"], s["verdict"]) for read in run.list_answered_operations("status") for s in read.response}
@@ -99,7 +125,7 @@ def check_reads_include_acknowledged_results(run: RunRecord) -> Iterator[str]:
 
 
 def check_minority_answers_no_reads(run: RunRecord) -> Iterator[str]:
-    for read in run.list_answered_operations("status"):
+    for read in run.list_answered_operations("status") + run.list_answered_operations(f"{ROLLED_BACK_PREFIX}status"):
         topology = Topology(run, read.start_ms, read.end_ms)
         if not topology.can_reach_majority(read.host):
             yield f"the status from {read.start_ms} to {read.end_ms} was answered without a majority: {topology}"

@@ -7,7 +7,8 @@ from typing import Any
 from history import Fault, Json, Operation
 from judge import CHECKS, find_violations
 from load import get_replay_identity
-from run_record import Campaign, Experiment, Export, Judgement, Report, RunRecord
+from rollback import mark_rolled_back_operations
+from run_record import Campaign, Experiment, Export, Judgement, Report, RunRecord, mark_rolled_back_report
 from workloads import WORKLOADS
 
 COORDINATORS = ["c0", "c1", "c2"]
@@ -27,6 +28,7 @@ CAMPAIGN = Campaign(1, "key", "probe", 10_000, 11_000, EXPORT)
 RESULT = Report("w0", 1, 1, EXPERIMENT, JUDGEMENT, 12_000, 12_100, "counted")
 CONFIRMATION = Report("w0", 1, 2, EXPERIMENT, JUDGEMENT, 20_000, 20_100, "counted")
 CONNECTION = Operation("connect", 0, 1, 0, {"port_key": "raft_port", "credentials": "client"}, False)
+SUBMISSION = Operation("submit", 10_000, 11_000, 0, KEY, 1)
 REPLAY = Operation("replay", 42_000, 43_000, 0, {"identity": get_replay_identity("probe", FINDING)})
 
 
@@ -42,6 +44,7 @@ LEGAL_RUN = RunRecord(
     faults=[Fault("kill", ["c2"], 15_000, 39_000)],
     operations=[
         CONNECTION,
+        SUBMISSION,
         create_status(30_000, RUNNING),
         create_status(40_000, ENDED),
         Operation("drain", 44_000, 45_000, 0),
@@ -61,6 +64,20 @@ def change_export(**changes: Any) -> RunRecord:
     return replace(LEGAL_RUN, campaigns=[replace(CAMPAIGN, export=replace(EXPORT, **changes))])
 
 
+def add_restore(start_ms: int, end_ms: int, *operations: Operation, report: Report | None = None) -> RunRecord:
+    """Adds a backup that starts at start_ms and a restore that ends at end_ms, as read_run would load them."""
+    faults = [*LEGAL_RUN.faults, Fault("rollback", [], start_ms, end_ms)]
+    commands = [Operation("cluster backup", start_ms, start_ms + 1, 0), Operation("cluster restore", end_ms, end_ms, 0)]
+    return replace(
+        LEGAL_RUN,
+        faults=faults,
+        operations=mark_rolled_back_operations(faults, [*LEGAL_RUN.operations, *commands, *operations]),
+        reports=[mark_rolled_back_report(faults, each) for each in (*LEGAL_RUN.reports, report) if each],
+    )
+
+
+LATE_SUBMISSION = Operation("submit", 51_000, 52_000, 0, {"key": "late", "workload": "probe"}, 2)
+REPEATED_RESULT = replace(RESULT, sent_ms=14_000, acknowledged_ms=14_100)
 OTHER_EXPERIMENT = EXPERIMENT._replace(faults=())
 ILLEGAL_RUNS = {
     "check_acknowledged_results_are_exported": [
@@ -74,7 +91,14 @@ ILLEGAL_RUNS = {
         add_records(operations=create_status(13_000)),
         add_records(operations=create_status(13_000, RUNNING | {"id": 2}, RUNNING)),
     ],
-    "check_reads_never_go_back": [add_records(operations=create_status(50_000, RUNNING))],
+    "check_repeated_key_gives_the_same_campaign": [add_records(operations=replace(SUBMISSION, response=2))],
+    "check_restore_serves_the_backup": [
+        add_restore(50_000, 55_000, LATE_SUBMISSION, create_status(60_000, ENDED, RUNNING | {"id": 2, "key": "late"})),
+    ],
+    "check_reads_never_go_back": [
+        add_records(operations=create_status(50_000, RUNNING)),
+        add_restore(50_000, 55_000, create_status(60_000, RUNNING)),
+    ],
     "check_reads_include_acknowledged_results": [
         add_records(operations=create_status(13_000, RUNNING | {"experiment_count": 0})),
     ],
@@ -97,6 +121,7 @@ ILLEGAL_RUNS = {
     ],
     "check_tasks_are_counted_once": [
         add_records(reports=replace(RESULT, worker="w1")),
+        add_restore(12_200, 13_000, report=REPEATED_RESULT),
         add_records(reports=replace(RESULT, experiment=OTHER_EXPERIMENT, disposition="duplicate")),
     ],
     "check_experiments_are_counted_once": [
@@ -112,6 +137,7 @@ ILLEGAL_RUNS = {
     ],
     "check_minority_answers_no_reads": [
         add_records(faults=Fault("kill", ["c1"], 29_000, 32_000)),
+        add_records(faults=Fault("lost-majority", ["c0", "c1"], 39_500, 42_000)),
         replace(
             add_records(operations=create_status(50_000, ENDED, host="c0")),
             faults=[Fault("partition", ["c0"], 49_000, 52_000, ["c1", "c2"])],
@@ -124,7 +150,11 @@ ILLEGAL_RUNS = {
         add_records(operations=Operation("recover", 0, 1, None)),
         replace(LEGAL_RUN, campaigns=[replace(CAMPAIGN, export=None)]),
     ],
-    "check_exit_codes": [add_records(operations=Operation("wait", 0, 1, 4, KEY))],
+    "check_exit_codes": [
+        add_records(operations=Operation("wait", 0, 1, 4, KEY)),
+        add_records(operations=Operation("cluster replace", 0, 1, 0, {"expected_exit_codes": [2]})),
+        add_restore(50_000, 55_000, Operation("status", 51_000, 52_000, 4)),
+    ],
     "check_target_is_seen_as_deterministic": [add_records(reports=replace(RESULT, disposition="conflict"))],
     "check_ports_need_a_valid_certificate": [add_records(operations=replace(CONNECTION, response=True))],
     "check_history_is_not_vacuous": [replace(LEGAL_RUN, faults=[]), add_records(faults=Fault("typo", [], 0, 1))],
@@ -147,6 +177,11 @@ class JudgeTest(unittest.TestCase):
     def test_the_loss_of_a_spare_worker_does_not_forbid_the_verdict(self) -> None:
         run = add_records(faults=Fault("kill", ["w1"], 0, 42_000))
         self.assertEqual({}, find_violations(replace(run, min_workers=1)))
+
+    def test_a_restore_may_lose_what_was_acknowledged_after_the_backup(self) -> None:
+        self.assertEqual({}, find_violations(add_restore(12_050, 13_000, report=REPEATED_RESULT)))
+        run = add_restore(50_000, 55_000, LATE_SUBMISSION, create_status(60_000, ENDED))
+        self.assertEqual({}, find_violations(run))
 
     def test_the_times_of_a_worker_with_a_skewed_clock_are_ignored(self) -> None:
         run = replace(LEGAL_RUN, reports=[RESULT, replace(CONFIRMATION, sent_ms=90_000, acknowledged_ms=90_100)])

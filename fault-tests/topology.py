@@ -3,12 +3,14 @@
 from itertools import combinations
 
 from history import Fault
+from rollback import ROLLBACK_KIND
 from run_record import RunRecord
 
-NODE_DOWN_KINDS = {"kill", "terminate", "pause", "power-loss", "wiped-disk", "old-disk"}
+# The nodes of `lost-majority` run, but have empty disks and must wait for the operator.
+NODE_DOWN_KINDS = {"kill", "terminate", "pause", "power-loss", "wiped-disk", "old-disk", "lost-majority"}
 PARTITION_KINDS = {"partition", "one-way-partition"}
 # These may or may not stop a node from answering, so they prove nothing about the topology.
-OTHER_KINDS = {"full-disk", "slow-disk", "packet-loss", "clock-skew"}
+OTHER_KINDS = {"full-disk", "slow-disk", "packet-loss", "clock-skew", ROLLBACK_KIND}
 
 
 class Topology:
