@@ -95,7 +95,7 @@ def find_violations(campaign: EmbeddedCampaign, generator: random.Random) -> Ite
         print(f"{time.strftime('%T')} {kind}", flush=True)
         yield from campaign.inject_fault(kind, generator.choice([0, generator.uniform(0, 0.3)]))
         # A spent budget exports the log as it is, without running a lost experiment again.
-        yield from campaign.check_export("--max-experiments", "1")
+        yield from campaign.check_export("--max-duration", "1ms")
     yield from campaign.check_export()
     yield from campaign.check_answer()
 
