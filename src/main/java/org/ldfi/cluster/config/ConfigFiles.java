@@ -35,11 +35,11 @@ public final class ConfigFiles {
         } catch (IOException e) {
             throw new InputException(file + ": cannot read the file: " + e, e);
         } catch (JacksonException e) {
-            String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
+            int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
             String cause = e instanceof ValueInstantiationException && e.getCause() != null
                     ? e.getCause().getMessage()
                     : e.getOriginalMessage();
-            throw new InputException(file + line + ": " + cause, e);
+            throw new InputException(file + (line > 0 ? ":" + line : "") + ": " + cause, e);
         }
     }
 

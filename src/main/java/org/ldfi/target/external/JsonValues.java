@@ -7,18 +7,28 @@ import org.ldfi.model.Utf16;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Reads the parser's current value as one exact type. Nothing is coerced: {@code "1"} and 1.5 are not integers. */
+/** Reads the parser's current value as one exact type. As in JSON Schema, 1.0 is an integer, but {@code "1"} and 1.5 are not. */
 final class JsonValues {
     private JsonValues() {}
 
     static long readLong(JsonParser json, String field) throws MalformedAnswerException {
-        expectToken(json, JsonToken.VALUE_NUMBER_INT, field, "an integer");
+        expectInteger(json, field);
         return json.getLongValue();
     }
 
     static int readInt(JsonParser json, String field) throws MalformedAnswerException {
-        expectToken(json, JsonToken.VALUE_NUMBER_INT, field, "an integer");
+        expectInteger(json, field);
         return json.getIntValue();
+    }
+
+    private static void expectInteger(JsonParser json, String field) throws MalformedAnswerException {
+        if (json.currentToken() != JsonToken.VALUE_NUMBER_FLOAT || !isExactInteger(json.getDoubleValue())) {
+            expectToken(json, JsonToken.VALUE_NUMBER_INT, field, "an integer");
+        }
+    }
+
+    private static boolean isExactInteger(double value) {
+        return value == Math.rint(value) && Math.abs(value) < 0x1p53;
     }
 
     static String readString(JsonParser json, String field) throws MalformedAnswerException {

@@ -58,6 +58,16 @@ class ClusterDirectoryTest {
     }
 
     @Test
+    void anUnknownKeyIsNamedWithoutAnInvalidLineNumber() throws IOException {
+        Path file = directory.getConfigFile();
+        Files.writeString(file, Files.readString(file).replaceFirst("\\{", "{\"remarks\": 1,"));
+
+        assertThatThrownBy(directory::readConfig)
+                .hasMessageContaining("remarks")
+                .hasMessageNotContaining(":-1");
+    }
+
+    @Test
     void keysArePrivateAndAreNeverOverwrittenByASecondCluster() throws IOException {
         Path key = directory.getTlsDirectory().resolve("ca.key");
         String content = Files.readString(key);

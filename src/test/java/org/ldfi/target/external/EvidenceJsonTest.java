@@ -104,6 +104,14 @@ class EvidenceJsonTest {
     }
 
     @Test
+    void wholeNumberWithAFractionOrAnExponentIsAnInteger() throws MalformedAnswerException {
+        assertThat(EvidenceReader.parseAnswer("{\"id\": 70.0}").id()).isEqualTo(70);
+        assertThat(EvidenceReader.parseAnswer("{\"id\": 7e1}").id()).isEqualTo(70);
+        assertThatThrownBy(() -> EvidenceReader.parseAnswer("{\"id\": 1e999}"))
+                .hasMessageContaining("must be an integer");
+    }
+
+    @Test
     void answersBeyondTheLimitsAreRejected() {
         assertThatThrownBy(() -> EvidenceReader.parseAnswer("{\"x\": " + "[".repeat(100_000)))
                 .isInstanceOf(LimitExceededException.class)
