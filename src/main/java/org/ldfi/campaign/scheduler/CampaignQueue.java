@@ -24,8 +24,11 @@ final class CampaignQueue implements TaskListener {
     private static final long INITIAL_COST_US = 100_000;
 
     private static final long MIN_COST_US = 100;
-    private static final long MIN_OVERDUE_EXPERIMENT_MS = 1_000;
-    private static final long MIN_OVERDUE_JOB_MS = 5_000;
+    private static final long EXPERIMENT_MARGIN_US = 1_000_000;
+    private static final long JOB_MARGIN_US = 500_000;
+    /** Copies of tasks that are slow everywhere take CPU time from the originals if workers share a machine. */
+    private static final int SLOTS_PER_COPIED_TASK = 20;
+
     private static final long DEMAND_WINDOW_MS = 30_000;
     private static final Comparator<TaskEntry> ORDER = Comparator.comparing(entry -> entry.task, Task.DISPATCH_ORDER);
 
@@ -114,9 +117,10 @@ final class CampaignQueue implements TaskListener {
         return (!readyEntries.isEmpty() || !overdueEntries.isEmpty()) && search.getStatus() == Search.Status.RUNNING;
     }
 
-    /** Returns whether the most urgent ready task is a solver job. */
+    /** Returns whether the most urgent task that is ready or overdue is a solver job. */
     boolean startsWithJob() {
-        return !readyEntries.isEmpty() && readyEntries.first().task instanceof Task.Solve && hasWork();
+        return hasWork()
+                && (readyEntries.isEmpty() ? overdueEntries.get(0) : readyEntries.first()).task instanceof Task.Solve;
     }
 
     int getReadyCount() {
@@ -139,12 +143,21 @@ final class CampaignQueue implements TaskListener {
     }
 
     /** Finds the leases that have taken much longer than expected, so that an idle worker runs a copy. */
-    void updateOverdueEntries(long nowMs) {
+    void updateOverdueEntries(long nowMs, int liveSlotCount) {
         overdueEntries.clear();
-        if (readyEntries.isEmpty()) {
-            leasedEntries.stream().filter(entry -> isOverdue(entry, nowMs)).forEach(overdueEntries::add);
-            overdueEntries.sort(ORDER);
+        if (!readyEntries.isEmpty()) {
+            return;
         }
+        long copiedCount =
+                leasedEntries.stream().filter(entry -> entry.holderCount > 1).count();
+        long maxCopiedCount = Math.max(1, liveSlotCount / SLOTS_PER_COPIED_TASK);
+        for (TaskEntry entry : leasedEntries) {
+            if (isOverdue(entry, nowMs)
+                    && (entry.holderCount > 1 || isBatchable(entry.task) || copiedCount++ < maxCopiedCount)) {
+                overdueEntries.add(entry);
+            }
+        }
+        overdueEntries.sort(ORDER);
     }
 
     /** Returns the most slots that the campaign could recently have used. */
@@ -165,19 +178,38 @@ final class CampaignQueue implements TaskListener {
         return task instanceof Task.Run run && !run.freshTarget() && experimentCost.getMeanUs() < BATCH_COST_LIMIT_US;
     }
 
-    void recordCost(Task task, long elapsedUs) {
-        getCostEstimate(task).addSample(elapsedUs);
+    /** Counts only the first result of a task, so that a slow worker does not raise what is expected of the others. */
+    void recordCost(TaskEntry entry, long elapsedUs) {
+        if (entry.firstResultUs < 0) {
+            entry.firstResultUs = elapsedUs;
+            getCostEstimate(entry.task).addSample(elapsedUs);
+        }
+    }
+
+    /** Jobs differ widely in size, so only a copy of the same job shows that a worker is slow. */
+    boolean isSlowAttempt(TaskEntry entry, long elapsedUs) {
+        return entry.task instanceof Task.Run
+                ? elapsedUs > getTimeoutUs(entry.task)
+                : entry.firstResultUs >= 0 && elapsedUs > getJobTimeoutUs(entry.firstResultUs);
     }
 
     private CostEstimate getCostEstimate(Task task) {
         return task instanceof Task.Run ? experimentCost : jobCost;
     }
 
-    /** Each copy doubles the wait for the next, so a task that is slow everywhere occupies few workers. */
+    /** Each copy quadruples the wait for the next, so a task that is slow everywhere occupies few workers. */
     private boolean isOverdue(TaskEntry entry, long nowMs) {
-        long timeoutMs = entry.task instanceof Task.Run
-                ? MIN_OVERDUE_EXPERIMENT_MS + experimentCost.getMeanUs() * 3 / 2 / 1000
-                : Math.max(MIN_OVERDUE_JOB_MS, jobCost.getMaxUs() * 3 / 1000);
-        return (nowMs - entry.lastLeaseMs) >> Math.min(entry.holderCount - 1, 62) > timeoutMs;
+        return (nowMs - entry.lastLeaseMs) >> Math.min(2 * (entry.holderCount - 1), 62)
+                > getTimeoutUs(entry.task) / 1000;
+    }
+
+    private long getTimeoutUs(Task task) {
+        return task instanceof Task.Run
+                ? experimentCost.getMeanUs() + 4 * experimentCost.getDeviationUs() + EXPERIMENT_MARGIN_US
+                : getJobTimeoutUs(jobCost.getMeanUs());
+    }
+
+    private static long getJobTimeoutUs(long expectedUs) {
+        return expectedUs * 3 / 2 + JOB_MARGIN_US;
     }
 }

@@ -24,7 +24,7 @@ import org.ldfi.solver.Task;
  * slots are filled first, one task for each worker in turn; then cheap experiments are added in batches.
  *
  * <p>A JVM runs the solver several times faster once it has compiled it. So the workers that have run solver jobs get
- * jobs first and experiments last (journal/scaling.md).
+ * jobs first and experiments last (journal/scaling.md). A slow worker gets a task only if no other is idle.
  */
 final class Dispatcher {
     /** Tasks cannot be preempted, so one that costs more than this may not take another campaign's share. */
@@ -65,8 +65,7 @@ final class Dispatcher {
             boolean hasEnded = !queue.isCurrent();
             if (hasEnded) {
                 for (Session session : sessions.getSessions()) {
-                    session.releaseLeases(entry -> entry.queue.equals(queue));
-                    session.clearTrouble(queue);
+                    session.releaseCampaign(queue, term.getTimeMs());
                     offerSession(session);
                 }
             }
@@ -93,7 +92,7 @@ final class Dispatcher {
         liveSlotCount = sessions.countLiveSlots();
         candidates.removeIf(session -> !canAccept(session));
         for (CampaignQueue queue : queuesById.values()) {
-            queue.updateOverdueEntries(nowMs);
+            queue.updateOverdueEntries(nowMs, liveSlotCount);
             queue.updatePeakDemand(nowMs);
         }
     }
@@ -108,6 +107,7 @@ final class Dispatcher {
         List<Session> idle = new ArrayList<>();
         List<Session> busy = new ArrayList<>();
         List<Session> solvers = new ArrayList<>();
+        List<Session> slow = new ArrayList<>();
         assignJobs(served);
         for (Iterator<Session> iterator = candidates.iterator(); iterator.hasNext() && hasWork(); ) {
             Session session = iterator.next();
@@ -115,6 +115,8 @@ final class Dispatcher {
                 iterator.remove();
             } else if (!session.hasFreeSlot()) {
                 busy.add(session);
+            } else if (session.slow) {
+                slow.add(session);
             } else if (session.jobTimeUs > 0) {
                 solvers.add(session);
             } else if (assignTask(session)) {
@@ -125,6 +127,7 @@ final class Dispatcher {
         solvers.sort(JOB_TIME_ORDER);
         solvers.addAll(idle);
         fillSessions(new ArrayDeque<>(solvers), Session::hasFreeSlot, served);
+        fillSessions(new ArrayDeque<>(slow), Session::hasFreeSlot, served);
         busy.addAll(served);
         fillSessions(new ArrayDeque<>(busy), session -> session.hasBatchRoom(1), served);
         candidates.removeAll(served);

@@ -28,7 +28,6 @@ import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.Membership;
 import org.ldfi.model.InputException;
-import org.ldfi.solver.Task;
 
 /** Serves the workers during one term: polls, leases and reports. */
 final class Scheduler {
@@ -119,7 +118,7 @@ final class Scheduler {
                 entries.add(entry);
             }
             if (session != null) {
-                settleLease(session, report);
+                session.settleLease(report);
             }
         }
         if (session != null) {
@@ -229,6 +228,7 @@ final class Scheduler {
                     TaskEntry entry = queue.findEntry(taskId);
                     if (entry != null && entry.pendingReportCount == 0 && !session.holdsLease(entry)) {
                         session.addLease(entry, session.lastActivityMs);
+                        entry.removeLostWorker(session.getWorkerId());
                     }
                 }
             }
@@ -245,20 +245,6 @@ final class Scheduler {
                         || sessions.streamMembers().allMatch(sessions::isLiveWorker))) {
             adopting = false;
             dispatcher.getQueues().forEach(CampaignQueue::releaseInheritedTasks);
-        }
-    }
-
-    private static void settleLease(Session session, TaskReport report) {
-        Session.HeldLease lease = session.removeLease(report.getCampaignId(), report.getTaskId());
-        if (lease != null) {
-            CampaignQueue queue = lease.entry().queue;
-            queue.virtualTimeUs += report.getElapsedUs() - lease.costUs();
-            if (lease.entry().task instanceof Task.Solve) {
-                session.jobTimeUs += report.getElapsedUs();
-            }
-            if (report.hasResult()) {
-                queue.recordCost(lease.entry().task, report.getElapsedUs());
-            }
         }
     }
 

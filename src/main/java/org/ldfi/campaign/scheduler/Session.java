@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
+import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.solver.Task;
 
@@ -34,8 +35,10 @@ final class Session {
     long lastActivityMs;
     /** False before the first poll and after a silence; the next poll's leases are then adopted. */
     boolean live;
-    /** The total time of the solver jobs that this process has reported in this term. */
+    /** The total time of the solver jobs that this process has reported in this term, since it last was slow. */
     long jobTimeUs;
+    /** Whether the worker took too long for its last task. */
+    boolean slow;
     /** The solver jobs that the worker held when it last went silent. */
     List<TaskEntry> abandonedJobs = List.of();
 
@@ -46,7 +49,7 @@ final class Session {
 
     private record LeaseKey(long campaignId, long taskId) {}
 
-    record HeldLease(TaskEntry entry, long costUs, boolean isBatched) {}
+    record HeldLease(TaskEntry entry, long startMs, long costUs, boolean isBatched) {}
 
     /** Consecutive failures to start or reach a campaign's target. */
     record TargetTrouble(int failureCount, long retryAtMs, String message) {}
@@ -88,6 +91,15 @@ final class Session {
         return leases.containsKey(toKey(entry));
     }
 
+    /** Returns how long the oldest solver job had been leased at the last poll or reply; 0 without one. */
+    long getJobAgeMs() {
+        return leases.values().stream()
+                .filter(lease -> lease.entry().task instanceof Task.Solve)
+                .mapToLong(lease -> lastActivityMs - lease.startMs())
+                .max()
+                .orElse(0);
+    }
+
     boolean holdsClosedJob() {
         return slotLeaseCount > 0
                 && leases.values().stream()
@@ -96,20 +108,32 @@ final class Session {
 
     void addLease(TaskEntry entry, long nowMs) {
         CampaignQueue queue = entry.queue;
-        HeldLease lease = new HeldLease(entry, queue.estimateCostUs(entry.task), queue.isBatchable(entry.task));
+        HeldLease lease = new HeldLease(entry, nowMs, queue.estimateCostUs(entry.task), queue.isBatchable(entry.task));
         leases.put(toKey(entry), lease);
         entry.lastLeaseMs = nowMs;
         queue.virtualTimeUs += lease.costUs();
         countLease(lease, 1);
     }
 
-    @Nullable
-    HeldLease removeLease(long campaignId, long taskId) {
-        HeldLease lease = leases.remove(new LeaseKey(campaignId, taskId));
-        if (lease != null) {
-            countLease(lease, -1);
+    /** Ends the lease that {@code report} belongs to, if there is one, and accounts for its time. */
+    void settleLease(TaskReport report) {
+        HeldLease lease = leases.remove(new LeaseKey(report.getCampaignId(), report.getTaskId()));
+        if (lease == null) {
+            return;
         }
-        return lease;
+        countLease(lease, -1);
+        TaskEntry entry = lease.entry();
+        long elapsedUs = report.getElapsedUs();
+        entry.queue.virtualTimeUs += elapsedUs - lease.costUs();
+        slow = entry.queue.isSlowAttempt(entry, elapsedUs);
+        if (slow) {
+            jobTimeUs = 0;
+        } else if (entry.task instanceof Task.Solve) {
+            jobTimeUs += elapsedUs;
+        }
+        if (report.hasResult()) {
+            entry.queue.recordCost(entry, elapsedUs);
+        }
     }
 
     /** Takes back the leases that match {@code predicate}, and refunds their campaigns. */
@@ -122,6 +146,19 @@ final class Session {
             }
             return matches;
         });
+    }
+
+    /** Forgets a campaign that has ended. Its tasks will not be reported, so their age must show a slow worker. */
+    void releaseCampaign(CampaignQueue queue, long nowMs) {
+        for (HeldLease lease : leases.values()) {
+            if (lease.entry().queue.equals(queue)
+                    && queue.isSlowAttempt(lease.entry(), (nowMs - lease.startMs()) * 1000)) {
+                slow = true;
+                jobTimeUs = 0;
+            }
+        }
+        releaseLeases(entry -> entry.queue.equals(queue));
+        clearTrouble(queue);
     }
 
     @Nullable

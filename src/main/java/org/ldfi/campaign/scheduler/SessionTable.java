@@ -93,9 +93,7 @@ final class SessionTable {
     void expireSessions() {
         long nowMs = term.getTimeMs();
         for (Session session : sessions.values()) {
-            if (session.live
-                    && !session.isWaiting()
-                    && getSilenceMs(session, nowMs) > term.options.silenceTimeoutMs()) {
+            if (session.live && !session.isWaiting() && isSilent(session, nowMs)) {
                 suspendSession(session);
             }
         }
@@ -195,14 +193,13 @@ final class SessionTable {
     /** A job that kills its process cannot report a failure, and would otherwise kill every worker in turn. */
     private void recordDeath(Session session) {
         for (TaskEntry job : session.abandonedJobs) {
-            job.lostWorkerIds = new HashSet<>(job.lostWorkerIds);
-            job.lostWorkerIds.add(session.getWorkerId());
-            if (job.lostWorkerIds.size() >= MAX_DEATHS_PER_JOB && !job.closed && job.queue.isCurrent()) {
+            int lostCount = job.addLostWorker(session.getWorkerId());
+            if (lostCount >= MAX_DEATHS_PER_JOB && !job.closed && job.queue.isCurrent()) {
                 StopProposal.Builder stop = StopProposal.newBuilder()
                         .setCampaignId(job.queue.campaign.getId())
                         .setReason(StopReason.STOP_REASON_INTERNAL_ERROR)
-                        .setMessage(job.lostWorkerIds.size() + " workers died while running solver job " + job.task.id()
-                                + ", last " + session.getWorkerId() + "; they may need more memory");
+                        .setMessage(lostCount + " workers died while running solver job " + job.task.id() + ", last "
+                                + session.getWorkerId() + "; they may need more memory");
                 term.executeAfter(proposer.propose(Command.newBuilder().setStop(stop)), failure -> {});
             }
         }
@@ -211,6 +208,13 @@ final class SessionTable {
     private boolean isLive(String workerId) {
         Session session = sessionsById.get(workerId);
         return session != null && session.live;
+    }
+
+    /** The heap of a solver job grows with its age, and so do the collector's pauses and the cost of starting again. */
+    private boolean isSilent(Session session, long nowMs) {
+        long silenceMs = getSilenceMs(session, nowMs);
+        return silenceMs > term.options.silenceTimeoutMs()
+                && silenceMs > Math.min(term.options.evictionTimeoutMs(), session.getJobAgeMs() / 2);
     }
 
     private long getSilenceMs(Session session, long nowMs) {

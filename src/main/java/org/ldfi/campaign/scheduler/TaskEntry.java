@@ -1,5 +1,6 @@
 package org.ldfi.campaign.scheduler;
 
+import java.util.HashSet;
 import java.util.Set;
 import org.ldfi.solver.Task;
 
@@ -13,12 +14,28 @@ final class TaskEntry {
     int pendingReportCount;
 
     long lastLeaseMs;
+    /** How long the first reported result took; negative before there is one. */
+    long firstResultUs = -1;
+
     boolean closed;
-    /** The workers that died while they held this solver job. */
-    Set<String> lostWorkerIds = Set.of();
+    /** The workers that were evicted while they held this solver job, and have not come back with it. */
+    private Set<String> lostWorkerIds = Set.of();
 
     TaskEntry(CampaignQueue queue, Task task) {
         this.queue = queue;
         this.task = task;
+    }
+
+    /** Returns how many workers this task has lost. */
+    int addLostWorker(String workerId) {
+        lostWorkerIds = new HashSet<>(lostWorkerIds);
+        lostWorkerIds.add(workerId);
+        return lostWorkerIds.size();
+    }
+
+    void removeLostWorker(String workerId) {
+        if (!lostWorkerIds.isEmpty()) {
+            lostWorkerIds.remove(workerId);
+        }
     }
 }
