@@ -15,12 +15,16 @@ public enum Role {
     /** Submits, reads and cancels campaigns. */
     CLIENT;
 
+    /** Parsed once, because every call compares it. */
+    @SuppressWarnings("ImmutableEnumChecker") // X500Principal is immutable, but not annotated so.
+    private final X500Principal subject = new X500Principal("CN=" + getId());
+
     public String getId() {
         return name().toLowerCase(Locale.ROOT);
     }
 
     X500Principal getSubject() {
-        return new X500Principal("CN=" + getId());
+        return subject;
     }
 
     public static Optional<Role> fromCertificate(X509Certificate certificate) {
