@@ -59,8 +59,9 @@ final class ReplaceCommand extends DirectoryCommand {
 
     private void printSteps(CoordinatorAddress address, boolean isMoved) {
         if (isMoved) {
-            getOut().println(
-                            "Copy cluster.json to every machine, and restart the other coordinators, then the workers.");
+            getOut().println("Run 'ldfi cluster certificates', so that the certificate names the new host.");
+            getOut().println("Copy cluster.json and the certificates to every machine, and restart the other"
+                    + " coordinators, then the workers.");
         }
         getOut().printf(
                         "On %s, with an empty data directory, run: ldfi coordinator --dir DIR --name %s%n",
