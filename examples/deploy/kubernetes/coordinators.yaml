@@ -51,8 +51,6 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-            - name: LDFI_JAVA_OPTIONS
-              value: -XX:MaxRAMPercentage=70 -XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExitOnOutOfMemoryError
           resources:
             requests: {cpu: "2", memory: 4Gi}
             limits: {memory: 4Gi}

@@ -23,8 +23,6 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
-            - name: LDFI_JAVA_OPTIONS
-              value: -XX:MaxRAMPercentage=70 -XX:+UseSerialGC
           resources:
             requests: {cpu: "1", memory: 1Gi}
             limits: {memory: 1Gi}

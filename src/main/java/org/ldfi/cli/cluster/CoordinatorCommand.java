@@ -2,10 +2,12 @@ package org.ldfi.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.launch.JvmSizing;
 import org.ldfi.cluster.node.CoordinatorNode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,6 +24,11 @@ public final class CoordinatorCommand extends NodeCommand {
     @Override
     void checkName(ClusterConfig config, String nodeName) {
         config.getCoordinator(nodeName);
+    }
+
+    @Override
+    List<String> listJvmOptions(ClusterConfig config, long nodeMemoryMib) {
+        return JvmSizing.fitSingleNode(nodeMemoryMib, 1).listCoordinatorOptions();
     }
 
     @Override

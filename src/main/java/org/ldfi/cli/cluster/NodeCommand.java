@@ -3,6 +3,7 @@ package org.ldfi.cli.cluster;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
@@ -12,6 +13,7 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.PidFile;
+import org.ldfi.cluster.launch.JvmSizing;
 import picocli.CommandLine.Option;
 
 /** A command that runs one node in the foreground. SIGTERM and SIGINT shut it down cleanly. */
@@ -24,10 +26,25 @@ abstract class NodeCommand extends DirectoryCommand {
     @Option(names = "--data-dir", paramLabel = "DIR", description = "The node's data. Default: DIR/nodes/NAME.")
     private @Nullable Path dataDirectory;
 
+    @Option(
+            names = "--memory-mib",
+            paramLabel = "N",
+            description = "The memory that the launcher sizes the JVM for. Default: the machine's or container's.")
+    private @Nullable Long memoryMib;
+
+    @Option(names = "--print-jvm-options", description = "Print the JVM options that the launcher uses, and exit.")
+    private boolean printsJvmOptions;
+
     @Override
     final int run(ClusterDirectory directory) throws IOException, InterruptedException {
         ClusterConfig.checkName(name);
         checkName(directory.readConfig(), name);
+        List<String> jvmOptions =
+                listJvmOptions(directory.readConfig(), memoryMib == null ? JvmSizing.getMachineMemoryMib() : memoryMib);
+        if (printsJvmOptions) {
+            getOut().println(String.join(" ", jvmOptions));
+            return ExitCode.OK;
+        }
         configureLogging();
         CountDownLatch stop = new CountDownLatch(1);
         CountDownLatch stopped = new CountDownLatch(1);
@@ -41,6 +58,8 @@ abstract class NodeCommand extends DirectoryCommand {
     }
 
     abstract void checkName(ClusterConfig config, String nodeName);
+
+    abstract List<String> listJvmOptions(ClusterConfig config, long nodeMemoryMib);
 
     abstract void runNode(ClusterDirectory directory, String nodeName, Path nodeDirectory, CountDownLatch stop)
             throws IOException, InterruptedException;

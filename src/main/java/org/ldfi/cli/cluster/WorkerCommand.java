@@ -3,11 +3,13 @@ package org.ldfi.cli.cluster;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.launch.JvmSizing;
 import org.ldfi.cluster.node.WorkerNode;
 import org.ldfi.model.InputException;
 import picocli.CommandLine.Command;
@@ -48,6 +50,13 @@ public final class WorkerCommand extends NodeCommand {
     }
 
     @Override
+    List<String> listJvmOptions(ClusterConfig config, long nodeMemoryMib) {
+        // WorkerOptions refuses a slot count below 1, in a JVM that must be able to start.
+        int slots = Math.max(1, getSlotCount(config));
+        return JvmSizing.fitSingleNode(nodeMemoryMib, slots).listWorkerOptions(slots);
+    }
+
+    @Override
     void runNode(ClusterDirectory directory, String nodeName, Path nodeDirectory, CountDownLatch stop)
             throws IOException, InterruptedException {
         InetSocketAddress metricsAddress = null;
@@ -55,7 +64,11 @@ public final class WorkerCommand extends NodeCommand {
             CoordinatorAddress.checkPort(nodeName, metricsPort);
             metricsAddress = new InetSocketAddress(bindHost, metricsPort);
         }
-        int slots = slotCount == null ? directory.readConfig().workerSlots() : slotCount;
+        int slots = getSlotCount(directory.readConfig());
         new WorkerNode(directory, nodeName, nodeDirectory, slots, metricsAddress, historyFile).run(stop);
+    }
+
+    private int getSlotCount(ClusterConfig config) {
+        return slotCount == null ? config.workerSlots() : slotCount;
     }
 }

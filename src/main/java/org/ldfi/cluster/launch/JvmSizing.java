@@ -26,6 +26,12 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
 
     private static final double COORDINATOR_FRACTION = 0.2;
 
+    /** A node that is alone on its machine leaves memory for the page cache, or for a target's processes. */
+    private static final double SINGLE_NODE_HEAP_FRACTION = 0.7;
+
+    /** What a worker uses outside its heap at the most, while it compiles the solver. */
+    private static final long PEAK_WORKER_OVERHEAD_MIB = 224;
+
     /** Returns the memory of this machine or container. */
     public static long getMachineMemoryMib() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
@@ -61,21 +67,32 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
                         workersMib / Math.max(1, workerCount) - WORKER_OVERHEAD_MIB));
     }
 
-    List<String> listCoordinatorOptions() {
+    /** Sizes a node that has {@code memoryMib} to itself, or throws {@link InputException} if that is too little. */
+    public static JvmSizing fitSingleNode(long memoryMib, int workerSlots) {
+        long minMemoryMib = MIN_WORKER_HEAP_MIB + PEAK_WORKER_OVERHEAD_MIB;
+        if (memoryMib < minMemoryMib) {
+            throw new InputException("a node needs at least " + minMemoryMib + " MiB of memory, but has " + memoryMib);
+        }
+        long heapMib = Math.min((long) (memoryMib * SINGLE_NODE_HEAP_FRACTION), memoryMib - PEAK_WORKER_OVERHEAD_MIB);
+        return new JvmSizing(
+                Math.min(MAX_COORDINATOR_HEAP_MIB, heapMib), Math.min(MAX_HEAP_PER_SLOT_MIB * workerSlots, heapMib));
+    }
+
+    public List<String> listCoordinatorOptions() {
         return List.of(
                 "-Xmx" + coordinatorHeapMib + "m",
-                "-Xms512m",
+                "-Xms" + Math.min(512, coordinatorHeapMib) + "m",
                 "-XX:+UseG1GC",
                 // Pauses must stay well below the election timeout.
                 "-XX:MaxGCPauseMillis=50",
-                "-XX:MaxNewSize=384m",
+                "-XX:MaxNewSize=" + Math.min(384, coordinatorHeapMib / 2) + "m",
                 "-XX:ActiveProcessorCount=" + Math.min(8, Runtime.getRuntime().availableProcessors()),
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+ExitOnOutOfMemoryError");
     }
 
-    List<String> listWorkerOptions(int workerSlots) {
-        long youngMib = Math.min(YOUNG_GENERATION_MIB * workerSlots, workerHeapMib / 3);
+    public List<String> listWorkerOptions(int workerSlots) {
+        long youngMib = Math.min(YOUNG_GENERATION_MIB * workerSlots, workerHeapMib / 4);
         return List.of(
                 "-Xmx" + workerHeapMib + "m",
                 "-Xms" + Math.min(workerHeapMib, youngMib + INITIAL_OLD_GENERATION_MIB) + "m",

@@ -29,6 +29,15 @@ class JvmSizingTest {
     }
 
     @Test
+    void aSingleWorkerLeavesRoomOutsideItsHeap() {
+        assertThat(JvmSizing.fitSingleNode(512, 1).listWorkerOptions(1)).contains("-Xmx288m", "-XX:+UseSerialGC");
+        assertThat(JvmSizing.fitSingleNode(65_536, 8).listWorkerOptions(8)).contains("-Xmx32768m", "-Xmn512m");
+        assertThatThrownBy(() -> JvmSizing.fitSingleNode(300, 1))
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("at least 352 MiB");
+    }
+
+    @Test
     void aRefusalSaysHowManyWorkersFit() {
         assertThatThrownBy(() -> JvmSizing.fit(24_576, 3, 200, 1))
                 .isInstanceOf(InputException.class)
