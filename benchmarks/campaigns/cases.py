@@ -1,0 +1,83 @@
+"""The cases of docs/performance.md."""
+
+from dataclasses import dataclass, replace
+from enum import Enum, auto
+from pathlib import Path
+
+EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
+LARGE_MESH = "large"
+LARGE_MESH_OPTIONS = "--services 1000 --points 50000 --request-count 10000 --seed 77"
+
+
+class Disturbance(Enum):
+    NONE = auto()
+    # The leader and 10% of the workers are killed and restarted, and another 5% stop for the rest of the run.
+    KILL_AND_STALL = auto()
+    # 5% of the workers run for a tenth of the time.
+    THROTTLE = auto()
+
+
+@dataclass(frozen=True)
+class Case:
+    options: str
+    max_duration_s: int
+    mesh: str = "playback"
+    # With 0 the campaign is embedded.
+    worker_count: int = 200
+    worker_java_options: str = ""
+    disturbance: Disturbance = Disturbance.NONE
+    # The interval, in seconds from the submission, over which rates, latencies and CPU use are measured.
+    window_s: tuple[int, int] | None = None
+    # Each worker whose index is a multiple of this records its history, which gives the latencies and the pace.
+    history_stride: int | None = None
+    campaign_count: int = 1
+    concurrency: int = 1
+    # The options of a campaign on playback.yaml that is submitted first, and outlasts the timed ones.
+    background_options: str | None = None
+    measures_retained_heap: bool = False
+
+
+MAIN = Case("--experiment-delay 36s", 1200)
+FAIR_SHARE_ALONE = Case("--max-faults 2 --pack on --experiment-delay 2s", 600, "playback-small", worker_count=10)
+# The optimizing compilers of 1,000 JVMs would occupy a few machines for minutes.
+SCALING = Case(
+    "--search whole-run --experiment-delay 200ms",
+    40,
+    "playback-small",
+    worker_java_options="-XX:TieredStopAtLevel=1 -Xmx96m -Xms48m -Xmn16m",
+    window_s=(20, 40),
+    history_stride=20,
+)
+
+CASES = {
+    "main": MAIN,
+    "main-with-faults": replace(MAIN, disturbance=Disturbance.KILL_AND_STALL),
+    "main-with-slow-workers": replace(MAIN, disturbance=Disturbance.THROTTLE),
+    "pack-off": Case("--experiment-delay 36s --pack off", 240, window_s=(100, 240), history_stride=1),
+    "no-delay": Case("", 300),
+    "k4": Case("--max-faults 4 --pack on", 600),
+    "capacity": Case("--search whole-run --max-faults 2", 45, window_s=(25, 45), history_stride=10),
+    "leader-capacity": Case("--search whole-run", 45, "playback-small", window_s=(25, 45), history_stride=10),
+    "scaling-200": SCALING,
+    "scaling-1000": replace(SCALING, worker_count=1000),
+    "fair-share-alone": FAIR_SHARE_ALONE,
+    "fair-share": replace(
+        FAIR_SHARE_ALONE,
+        worker_count=200,
+        campaign_count=19,
+        concurrency=19,
+        background_options="--search whole-run --experiment-delay 2s",
+    ),
+    "retained-heap": Case(
+        "--max-faults 2",
+        120,
+        "playback-small",
+        worker_count=4,
+        campaign_count=100,
+        concurrency=3,
+        measures_retained_heap=True,
+    ),
+    "large-k3": Case("", 900, LARGE_MESH),
+    "embedded": Case("", 300, worker_count=0),
+    "embedded-large-k2": Case("--max-faults 2", 240, LARGE_MESH, worker_count=0),
+}

@@ -1,0 +1,99 @@
+"""Submits the campaigns of one run, and reads their figures."""
+
+import json
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from answers import check_answer
+from build import Build
+from cases import EXAMPLES_DIRECTORY, Case, Disturbance
+from nodes import STALLED_WORKER_STRIDE, LocalNodes
+
+READY_TIMEOUT_S = 180
+EXPORT_TIMEOUT_S = 180
+BACKGROUND_LEAD_TIME_S = 20
+WARM_UP_CAMPAIGN_COUNT = 10
+
+
+@dataclass(frozen=True)
+class Client:
+    build: Build
+    case: Case
+    mesh_file: Path
+    cluster_directory: Path
+    data_directory: Path
+    log_directory: Path
+
+    def prepare_cluster(self) -> int:
+        """Returns the number of live workers, which is less than the case's only after the timeout."""
+        deadline = time.monotonic() + READY_TIMEOUT_S
+        while True:
+            status = self.build.read_cluster_status(self.cluster_directory)
+            live_count: int = status["live_worker_count"] or 0
+            if (status["state"] == "healthy" and live_count == self.case.worker_count) or time.monotonic() > deadline:
+                break
+        has_stalls = self.case.disturbance == Disturbance.KILL_AND_STALL
+        min_count = live_count - (live_count // STALLED_WORKER_STRIDE if has_stalls else 0)
+        self.build.run_command("cluster", "set-min-workers", "--dir", self.cluster_directory, min_count)
+        if self.case.background_options:
+            options = ["--cluster", self.cluster_directory, *self.case.background_options.split()]
+            self.build.run_command("submit", EXAMPLES_DIRECTORY / "playback.yaml", *options)
+            time.sleep(BACKGROUND_LEAD_TIME_S)
+        return live_count
+
+    def run_campaigns(self, nodes: LocalNodes | None) -> dict[str, Any]:
+        indexes = range(self.case.campaign_count)
+        batches = [indexes]
+        if self.case.measures_retained_heap:
+            batches = [indexes[:WARM_UP_CAMPAIGN_COUNT], indexes[WARM_UP_CAMPAIGN_COUNT:]]
+        figures: dict[str, Any] = {"campaigns": []}
+        with ThreadPoolExecutor(self.case.concurrency) as pool:
+            for batch in batches:
+                figures["campaigns"] += pool.map(self._run_campaign, batch)
+                if nodes and self.case.measures_retained_heap:
+                    for role, group in nodes.list_by_role().items():
+                        heap_mib = max(node.measure_live_heap_mib() for node in group)
+                        figures[f"{role}_heap_mib_after_{batch.stop}"] = round(heap_mib, 1)
+        return figures
+
+    def read_results(self, campaigns: list[dict[str, Any]]) -> None:
+        """Adds to `campaigns` what their output directories hold. This runs after the nodes have stopped."""
+        with ThreadPoolExecutor(os.cpu_count()) as pool:
+            for campaign, figures in zip(campaigns, pool.map(self._read_result, range(len(campaigns)))):
+                campaign.update(figures)
+
+    def _run_campaign(self, index: int) -> dict[str, Any]:
+        arguments = ["run", self.mesh_file, *self.case.options.split(), "--output", self.data_directory / str(index)]
+        arguments += ["--max-duration", f"{self.case.max_duration_s}s"]
+        arguments += ["--cluster", self.cluster_directory] if self.case.worker_count else []
+        start_time = time.monotonic()
+        with (self.log_directory / f"client-{index}.log").open("w") as log:
+            process = self.build.start_process(*arguments, stdout=log, stderr=log)
+        timer = threading.Timer(self.case.max_duration_s + EXPORT_TIMEOUT_S, process.kill)
+        timer.daemon = True
+        timer.start()
+        _, wait_status, usage = os.wait4(process.pid, 0)
+        process.returncode = os.waitstatus_to_exitcode(wait_status)
+        timer.cancel()
+        return {
+            "exit_code": process.returncode,
+            "command_s": time.monotonic() - start_time,
+            "command_cpu_s": usage.ru_utime + usage.ru_stime,
+        }
+
+    def _read_result(self, index: int) -> dict[str, Any]:
+        output_directory = self.data_directory / str(index)
+        if not (output_directory / "result.json").exists():
+            return {"errors": [f"no result.json; see {self.log_directory / f'client-{index}.log'}"]}
+        result = json.loads((output_directory / "result.json").read_text())
+        keys = ("stop_reason", "complete_up_to", "duration_ms", "experiment_count", "round_count", "progress")
+        return {
+            **{key: result[key] for key in keys},
+            "finding_count": len(result["findings"]),
+            **check_answer(self.build, self.case.mesh, output_directory, result),
+        }

@@ -1,0 +1,185 @@
+"""The coordinators and workers of one run on this host: their processes, disturbances and measurements."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import threading
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from build import Build
+from cases import Case, Disturbance
+
+# However many workers share the host, each JVM is sized as on a machine of its own.
+WORKER_JAVA_OPTIONS = "-XX:ActiveProcessorCount=1 -XX:MaxRAM=4g -XX:MaxRAMPercentage=70"
+COORDINATOR_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=50"
+FAULT_TIME_S = 105
+RESTART_DELAY_S = 10
+KILLED_WORKER_STRIDE = 10
+STALLED_WORKER_STRIDE = 20
+THROTTLE_STOP_S = 0.45
+THROTTLE_RUN_S = 0.05
+
+
+@dataclass(frozen=True)
+class Placement:
+    cluster_directory: Path
+    host: str
+    worker_hosts: list[str]
+
+    def list_coordinator_names(self) -> list[str]:
+        coordinators = json.loads((self.cluster_directory / "cluster.json").read_text())["coordinators"]
+        return [coordinator["name"] for coordinator in coordinators if coordinator["host"] == self.host]
+
+    def list_worker_indexes(self, worker_count: int) -> list[int]:
+        hosts = self.worker_hosts
+        return [index for index in range(worker_count) if hosts[index % len(hosts)] == self.host]
+
+
+class Node:
+    def __init__(self, build: Build, arguments: list[object], java_options: str, log_file: Path) -> None:
+        self._build = build
+        self._arguments = arguments
+        self._java_options = java_options
+        self._log_file = log_file
+        self.start_process()
+
+    def start_process(self) -> None:
+        with self._log_file.open("a") as log:
+            self.process = self._build.start_process(
+                *self._arguments, stdout=log, stderr=log, java_options=self._java_options
+            )
+
+    def kill_process(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def read_cpu_seconds(self) -> float:
+        fields = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+    def read_peak_resident_mib(self) -> int:
+        return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())[0]) // 1024
+
+    def measure_live_heap_mib(self) -> float:
+        """The histogram forces a full collection, and ends with the total in bytes."""
+        histogram = subprocess.check_output(["jcmd", str(self.process.pid), "GC.class_histogram"], text=True)
+        return int(histogram.split()[-1]) / 2**20
+
+
+class LocalNodes:
+    def __init__(self, build: Build, case: Case, placement: Placement, data_directory: Path, log_directory: Path):
+        self._build = build
+        self._case = case
+        self._cluster_directory = placement.cluster_directory
+        self._data_directory = data_directory
+        self._log_directory = log_directory
+        self._finished = threading.Event()
+        self._start_time = 0.0
+        self._figures: dict[str, Any] = {}
+        self._thread = threading.Thread(target=self._follow_schedule)
+        self.coordinators: dict[str, Node] = {}
+        self.workers: dict[int, Node] = {}
+        for name in placement.list_coordinator_names():
+            self.coordinators[name] = self._start_node("coordinator", name, COORDINATOR_JAVA_OPTIONS)
+        for index in placement.list_worker_indexes(case.worker_count):
+            has_history = case.history_stride and index % case.history_stride == 0
+            options = ["--history", data_directory / f"worker-{index}.history"] if has_history else []
+            java_options = f"{WORKER_JAVA_OPTIONS} {case.worker_java_options}"
+            self.workers[index] = self._start_node("worker", f"worker-{index}", java_options, *options)
+
+    def list_by_role(self) -> dict[str, list[Node]]:
+        return {"coordinator": list(self.coordinators.values()), "worker": list(self.workers.values())}
+
+    def start_schedule(self) -> None:
+        self._start_time = time.time()
+        self._thread.start()
+
+    def collect_figures(self) -> dict[str, Any]:
+        self._finished.set()
+        self._thread.join()
+        for role, nodes in self.list_by_role().items():
+            running_nodes = [node for node in nodes if node.process.poll() is None]
+            self._figures[f"{role}_peak_mib"] = [node.read_peak_resident_mib() for node in running_nodes]
+            self._figures[f"exited_{role}_count"] = len(nodes) - len(running_nodes)
+        if self._case.window_s:
+            self._read_histories(*(1000 * (self._start_time + offset_s) for offset_s in self._case.window_s))
+        return self._figures
+
+    def kill_processes(self) -> None:
+        self._finished.set()
+        for node in (*self.coordinators.values(), *self.workers.values()):
+            node.kill_process()
+
+    def _start_node(self, role: str, name: str, java_options: str, *options: object) -> Node:
+        arguments = [role, "--dir", self._cluster_directory, "--name", name, "--data-dir", self._data_directory / name]
+        return Node(self._build, [*arguments, *options], java_options, self._log_directory / f"{name}.log")
+
+    def _wait_until(self, offset_s: float) -> bool:
+        """Returns False if the run has ended before `offset_s` seconds from its start."""
+        return not self._finished.wait(self._start_time + offset_s - time.time())
+
+    def _follow_schedule(self) -> None:
+        stalled_workers = [node for index, node in self.workers.items() if index % STALLED_WORKER_STRIDE == 1]
+        if self._case.disturbance == Disturbance.KILL_AND_STALL:
+            self._kill_and_stall(stalled_workers)
+        elif self._case.disturbance == Disturbance.THROTTLE:
+            while not self._finished.wait(THROTTLE_RUN_S):
+                signal_nodes(stalled_workers, signal.SIGSTOP)
+                time.sleep(THROTTLE_STOP_S)
+                signal_nodes(stalled_workers, signal.SIGCONT)
+        elif self._case.window_s:
+            self._measure_coordinator_cpu(*self._case.window_s)
+
+    def _kill_and_stall(self, stalled_workers: list[Node]) -> None:
+        killed_nodes = [node for index, node in self.workers.items() if index % KILLED_WORKER_STRIDE == 0]
+        # Every host must identify the leader before one of them kills it.
+        if self.coordinators and self._wait_until(FAULT_TIME_S - RESTART_DELAY_S):
+            states = self._build.read_cluster_status(self._cluster_directory)["nodes"]
+            leader_names = [state["name"] for state in states if state["leader"]]
+            killed_nodes += [node for name, node in self.coordinators.items() if name in leader_names]
+        if not self._wait_until(FAULT_TIME_S):
+            return
+        signal_nodes(stalled_workers, signal.SIGSTOP)
+        signal_nodes(killed_nodes, signal.SIGKILL)
+        self._figures.update(killed_node_count=len(killed_nodes), stalled_worker_count=len(stalled_workers))
+        if self._wait_until(FAULT_TIME_S + RESTART_DELAY_S):
+            for node in killed_nodes:
+                node.kill_process()
+                node.start_process()
+
+    def _measure_coordinator_cpu(self, start_s: int, end_s: int) -> None:
+        if self._wait_until(start_s):
+            initial_cpu_s = {node: node.read_cpu_seconds() for node in self.coordinators.values()}
+            if self._wait_until(end_s):
+                self._figures["coordinator_cores"] = [
+                    (node.read_cpu_seconds() - cpu_s) / (end_s - start_s) for node, cpu_s in initial_cpu_s.items()
+                ]
+
+    def _read_histories(self, start_ms: float, end_ms: float) -> None:
+        """Each experiment's latency counts from its first sending. A worker's pace is in experiments a second."""
+        latency_counts: Counter[int] = Counter()
+        paces = []
+        for history_file in self._data_directory.glob("*.history"):
+            sent_ms_by_task_id: dict[int, int] = {}
+            counted_times_ms = []
+            for line in history_file.read_text().split("\n")[:-1]:
+                event = json.loads(line)
+                sent_ms = sent_ms_by_task_id.setdefault(event["task_id"], event["time_ms"])
+                is_in_window = start_ms <= event["time_ms"] <= end_ms
+                if event.get("disposition") == "counted" and event["kind"] == "experiment" and is_in_window:
+                    latency_counts[event["time_ms"] - sent_ms] += 1
+                    counted_times_ms.append(event["time_ms"])
+            if len(set(counted_times_ms)) > 1:
+                paces.append(1000 * (len(counted_times_ms) - 1) / (counted_times_ms[-1] - counted_times_ms[0]))
+        self._figures.update(latency_counts=list(latency_counts.items()), worker_paces=paces)
+
+
+def signal_nodes(nodes: list[Node], signal_number: int) -> None:
+    for node in nodes:
+        node.process.send_signal(signal_number)
