@@ -24,6 +24,7 @@ class Case:
     mesh: str = "playback"
     # With 0 the campaign is embedded.
     worker_count: int = 200
+    worker_options: str = ""
     worker_java_options: str = ""
     disturbance: Disturbance = Disturbance.NONE
     # The interval, in seconds from the submission, over which rates, latencies and CPU use are measured.
@@ -55,9 +56,10 @@ CASES = {
     "main-with-slow-workers": replace(MAIN, disturbance=Disturbance.THROTTLE),
     "pack-off": Case("--experiment-delay 36s --pack off", 240, window_s=(100, 240), history_stride=1),
     "no-delay": Case("", 300),
+    "main-in-512-mib": replace(MAIN, worker_options="--memory-mib 512"),
     "k4": Case("--max-faults 4 --pack on", 600),
     "capacity": Case("--search whole-run --max-faults 2", 45, window_s=(25, 45), history_stride=10),
-    "leader-capacity": Case("--search whole-run", 45, "playback-small", window_s=(25, 45), history_stride=10),
+    "leader-capacity": replace(SCALING, options="--search whole-run --experiment-delay 3ms"),
     "scaling-200": SCALING,
     "scaling-1000": replace(SCALING, worker_count=1000),
     "fair-share-alone": FAIR_SHARE_ALONE,

@@ -88,8 +88,9 @@ class LocalNodes:
         for name in placement.list_coordinator_names():
             self.coordinators[name] = self._start_node("coordinator", name, COORDINATOR_JAVA_OPTIONS)
         for index in placement.list_worker_indexes(case.worker_count):
-            has_history = case.history_stride and index % case.history_stride == 0
-            options = ["--history", data_directory / f"worker-{index}.history"] if has_history else []
+            options = case.worker_options.split()
+            if case.history_stride and index % case.history_stride == 0:
+                options += ["--history", str(data_directory / f"worker-{index}.history")]
             java_options = f"{WORKER_JAVA_OPTIONS} {case.worker_java_options}"
             self.workers[index] = self._start_node("worker", f"worker-{index}", java_options, *options)
 
