@@ -1,0 +1,78 @@
+package org.ldfi.benchmarks.solvers;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.ldfi.model.FaultSet;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.guarded.GuardedWorker;
+import org.ldfi.solver.guarded.proto.FailingGroup;
+import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.guarded.proto.JobKind;
+
+/** The solvers that list a lineage's minimal failing sets. */
+enum Design {
+    /** The product's interval bounds with branch and bound, as one job for each size. */
+    BOUNDS,
+    EXACT_DIAGRAMS,
+    WIDENED_DIAGRAMS,
+    EAGER_SAT,
+    LAZY_SAT;
+
+    record Answer(List<FaultSet> sets, String statistics) {}
+
+    /** Loads the lineage, and returns the search, which stops with an exception if its thread is interrupted. */
+    Callable<Answer> prepareSearch(LearnedLineage lineage, int maxFaults) {
+        return switch (this) {
+            case BOUNDS -> prepareProduct(lineage, maxFaults);
+            case EXACT_DIAGRAMS, WIDENED_DIAGRAMS ->
+                prepareVerified(
+                        lineage,
+                        maxFaults,
+                        verifier -> new DiagramSolver(verifier, this == EXACT_DIAGRAMS ? DiagramBuilder.EXACT : 1)
+                                .enumerateSets(maxFaults));
+            case EAGER_SAT, LAZY_SAT ->
+                prepareVerified(
+                        lineage,
+                        maxFaults,
+                        verifier -> new SatSolver(verifier, maxFaults, this == LAZY_SAT).enumerateSets());
+        };
+    }
+
+    private static Callable<Answer> prepareVerified(
+            LearnedLineage lineage, int maxFaults, Function<SetVerifier, String> solver) {
+        SetVerifier verifier = new SetVerifier(lineage);
+        return () -> {
+            verifier.checkIncompleteRuns(maxFaults);
+            String statistics = solver.apply(verifier);
+            return new Answer(verifier.listFaultSets(), statistics);
+        };
+    }
+
+    private static Callable<Answer> prepareProduct(LearnedLineage lineage, int maxFaults) {
+        GuardedWorker worker = new GuardedWorker(lineage.options());
+        lineage.deltas().forEach(worker::mergeDelta);
+        return () -> {
+            List<FaultSet> sets = new ArrayList<>();
+            for (int size = 0; size <= maxFaults; size++) {
+                Job job = Job.newBuilder()
+                        .setKind(JobKind.ENUMERATE)
+                        .setSize(size)
+                        .setWorkLimit(Long.MAX_VALUE / 2)
+                        .build();
+                JobAnswer answer = SolverCodec.parseMessage(JobAnswer.parser(), worker.solveJob(job.toByteString()));
+                for (FailingGroup group : answer.getFailingGroupsList()) {
+                    List<String> ids = group.getFaultsList().stream()
+                            .map(answer::getFaultIds)
+                            .toList();
+                    for (int index = 0; index < group.getSetCount(); index++) {
+                        sets.add(FaultSet.parse(ids.subList(index * size, (index + 1) * size)));
+                    }
+                }
+            }
+            return new Answer(sets.stream().sorted().toList(), "");
+        };
+    }
+}

@@ -1,0 +1,128 @@
+package org.ldfi.benchmarks.solvers;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.ldfi.benchmarks.solvers.DiagramStore.Node;
+import org.ldfi.benchmarks.solvers.VariableOrder.Point;
+import org.ldfi.lineage.graph.Counter;
+
+/**
+ * Reads the failing sets from the root's diagram. A false alarm below the current size may hide failing supersets, so
+ * the solver then tracks more counters or narrows the intervals, and builds the diagrams again.
+ */
+final class DiagramSolver {
+    private static final int MAX_FALSE_ALARMS = 10_000;
+    private static final int MAX_INTERVAL_COUNT = 256;
+
+    private final SetVerifier verifier;
+    private final VariableOrder order;
+    private final Set<Counter> tracked = new HashSet<>();
+    /** The true variables of the current path, or of the false alarm at which the last traversal stopped. */
+    private final LongArrayList path = new LongArrayList();
+
+    private int intervalCount;
+    private int falseAlarmCount;
+    private int buildCount;
+    private long workCount;
+
+    DiagramSolver(SetVerifier verifier, int intervalCount) {
+        this.verifier = verifier;
+        this.intervalCount = intervalCount;
+        order = new VariableOrder(verifier);
+    }
+
+    /** Passes every minimal failing set to the verifier, and returns statistics. */
+    String enumerateSets(int maxFaults) {
+        for (int size = 0; size <= maxFaults; size++) {
+            while (!verifyAlarms(size, maxFaults)) {
+                refineAbstraction();
+            }
+        }
+        return String.format(
+                "%d builds, %,d apply steps, %d tracked counters, %s intervals",
+                buildCount, workCount, tracked.size(), intervalCount == DiagramBuilder.EXACT ? "no" : intervalCount);
+    }
+
+    private boolean verifyAlarms(int size, int maxFaults) {
+        DiagramBuilder builder = new DiagramBuilder(verifier, order, size, tracked, intervalCount, point -> true);
+        Node<Boolean> root = builder.buildAlarms().root();
+        buildCount++;
+        workCount += builder.store.getWorkCount();
+        falseAlarmCount = 0;
+        path.clear();
+        return visitPaths(root, new IntArrayList(), maxFaults);
+    }
+
+    /** Returns false at a false alarm that needs a refinement. */
+    private boolean visitPaths(Node<Boolean> start, IntList faults, int maxFaults) {
+        if (start.value) {
+            return verifier.containsFailingSet(faults)
+                    || (faults.size() == maxFaults && ++falseAlarmCount < MAX_FALSE_ALARMS);
+        }
+        for (Node<Boolean> node = start; node.variable != DiagramStore.TERMINAL; node = node.low) {
+            int fault = order.resolveVariable(node.variable).fault();
+            if (faults.size() < maxFaults && verifier.scenario.isUndecided(fault)) {
+                path.add(node.variable);
+                faults.add(fault);
+                if (!visitPaths(node.high, faults, maxFaults)) {
+                    return false;
+                }
+                path.popLong();
+                faults.removeInt(faults.size() - 1);
+            }
+        }
+        return true;
+    }
+
+    private void refineAbstraction() {
+        if (!isPathAlarm()) {
+            intervalCount = intervalCount < MAX_INTERVAL_COUNT ? intervalCount * 4 : DiagramBuilder.EXACT;
+            return;
+        }
+        List<Counter> added = new ArrayList<>(order.testedCounters);
+        added.removeAll(tracked);
+        // The counters with the fewest enclosing rules are the cheapest to track.
+        added.sort(Comparator.comparingLong(counter -> verifier.graph.getRules().stream()
+                .filter(rule -> order.getVariables(rule).get(counter.variable))
+                .count()));
+        int addedCount = 0;
+        do {
+            if (addedCount == added.size()) {
+                throw new UnsupportedOperationException(
+                        "the variables " + path + " are a false alarm with every counter tracked");
+            }
+            tracked.add(added.get(addedCount++));
+        } while (isPathAlarm());
+        for (Counter counter : added.subList(0, addedCount - 1)) {
+            tracked.remove(counter);
+            if (isPathAlarm()) {
+                tracked.add(counter);
+            }
+        }
+    }
+
+    /** Evaluates the path with exact durations, in small diagrams that have only its variables. */
+    private boolean isPathAlarm() {
+        List<Point> points = path.longStream().mapToObj(order::resolveVariable).toList();
+        Node<Boolean> node = new DiagramBuilder(
+                        verifier,
+                        order,
+                        path.size(),
+                        tracked,
+                        DiagramBuilder.EXACT,
+                        point -> points.stream()
+                                .anyMatch(each -> point.rpc() == null ? each.equals(point) : each.rpc() == point.rpc()))
+                .buildAlarms()
+                .root();
+        while (node.variable != DiagramStore.TERMINAL) {
+            node = path.contains(node.variable) ? node.high : node.low;
+        }
+        return node.value;
+    }
+}
