@@ -45,6 +45,9 @@ final class SatSolver extends SpanEncoder {
     private final Map<Rule, Value> sharedValues = new HashMap<>();
     private final Set<Counter> tracked = new HashSet<>();
     private final List<Stub> stubs = new ArrayList<>();
+    /** Whether these are reached is not encoded until their callers are. */
+    private final List<Stub> newStubs = new ArrayList<>();
+
     private int[] faultCount;
     /** In the expansion of a stub, whose own variable counts its first drop: whether that drop has been encoded. */
     private int hasEarlierDrop = TRUE;
@@ -83,6 +86,11 @@ final class SatSolver extends SpanEncoder {
                         .map(fault -> -getFaultLiteral(fault))
                         .toArray());
             }
+            // Where a handler does not run, its fault-free run may be unobserved, and then it has no outcome.
+            newStubs.forEach(
+                    stub -> circuit.addClause(-encodeReached(stub.span()), stub.hasFault(), stub.isFaultFree()));
+            stubs.addAll(newStubs);
+            newStubs.clear();
             if (!circuit.findModel(-faultCount[size])) {
                 size++;
                 continue;
@@ -146,7 +154,7 @@ final class SatSolver extends SpanEncoder {
                 .toArray();
         int isFaultFree = FALSE;
         for (Outcome outcome : faultFreeOutcomes.buildRule(rule).root().value) {
-            int[] expected = saturateWord(createWord(outcome.end().minMs()), duration.length);
+            int[] expected = clampWord(createWord(outcome.end().minMs()), duration.length);
             isFaultFree = circuit.createOr(
                     isFaultFree,
                     circuit.createAnd(
@@ -161,9 +169,8 @@ final class SatSolver extends SpanEncoder {
                 encodeAnyFault(order.getVariables(rule).stream()
                         .filter(order.sharedFaults::contains)
                         .toArray()));
-        circuit.addClause(hasFault, isFaultFree);
         Value value = new Value(results, duration);
-        stubs.add(new Stub(rule, span, value, hasDrop, hasFault, isFaultFree));
+        newStubs.add(new Stub(rule, span, value, hasDrop, hasFault, isFaultFree));
         return value;
     }
 
@@ -175,7 +182,7 @@ final class SatSolver extends SpanEncoder {
         }
     }
 
-    private int[] saturateWord(int[] word, int width) {
+    private int[] clampWord(int[] word, int width) {
         int overflows = circuit.createOr(IntStream.of(word).skip(width).toArray());
         return IntStream.range(0, width)
                 .map(bit -> circuit.createOr(overflows, Circuit.getBit(word, bit)))
@@ -220,7 +227,7 @@ final class SatSolver extends SpanEncoder {
                     .results()
                     .forEach((result, literal) ->
                             circuit.requireEqual(literal, value.results().getOrDefault(result, FALSE)));
-            int[] duration = saturateWord(value.duration(), stub.value().duration().length);
+            int[] duration = clampWord(value.duration(), stub.value().duration().length);
             IntStream.range(0, duration.length)
                     .forEach(bit ->
                             circuit.requireEqual(duration[bit], stub.value().duration()[bit]));
