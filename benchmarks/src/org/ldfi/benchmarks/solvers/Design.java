@@ -16,8 +16,7 @@ import org.ldfi.solver.guarded.proto.JobKind;
 enum Design {
     /** The product's interval bounds with branch and bound, as one job for each size. */
     BOUNDS,
-    EXACT_DIAGRAMS,
-    WIDENED_DIAGRAMS,
+    DIAGRAMS,
     EAGER_SAT,
     LAZY_SAT;
 
@@ -27,12 +26,8 @@ enum Design {
     Callable<Answer> prepareSearch(LearnedLineage lineage, int maxFaults) {
         return switch (this) {
             case BOUNDS -> prepareProduct(lineage, maxFaults);
-            case EXACT_DIAGRAMS, WIDENED_DIAGRAMS ->
-                prepareVerified(
-                        lineage,
-                        maxFaults,
-                        verifier -> new DiagramSolver(verifier, this == EXACT_DIAGRAMS ? DiagramBuilder.EXACT : 1)
-                                .enumerateSets(maxFaults));
+            case DIAGRAMS ->
+                prepareVerified(lineage, maxFaults, verifier -> new DiagramSolver(verifier).enumerateSets(maxFaults));
             case EAGER_SAT, LAZY_SAT ->
                 prepareVerified(
                         lineage,
@@ -72,7 +67,7 @@ enum Design {
                     }
                 }
             }
-            return new Answer(sets.stream().sorted().toList(), "");
+            return new Answer(sets, "");
         };
     }
 }

@@ -7,12 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.ldfi.benchmarks.solvers.DiagramStore.Diagram;
 import org.ldfi.benchmarks.solvers.Outcome.Event;
-import org.ldfi.benchmarks.solvers.Outcome.Interval;
 import org.ldfi.benchmarks.solvers.Outcome.Kind;
 import org.ldfi.benchmarks.solvers.VariableOrder.Point;
 import org.ldfi.lineage.graph.Action;
@@ -28,15 +26,12 @@ import org.ldfi.lineage.graph.State;
  * both results, and an outcome that reaches a hypothesis is discarded.
  */
 final class DiagramBuilder {
-    static final int EXACT = Integer.MAX_VALUE;
-
-    private static final int MAX_NODES_WITHOUT_WIDENING = 1000;
     private static final int RESPONSE_LOST = 1;
     private static final int REFUSED = 2;
     private static final int REQUEST_LOST = 4;
 
     /** A run of a rule that waits for the child {@code childIndex} of {@code state}, or has ended if that is null. */
-    private record Progress(State state, int childIndex, long guard, Interval stageStart, Outcome outcome) {
+    private record Progress(State state, int childIndex, long guard, long stageStartMs, Outcome outcome) {
         Child getAwaitedChild() {
             return state == null ? null : state.children[childIndex];
         }
@@ -46,22 +41,14 @@ final class DiagramBuilder {
     private final SetVerifier verifier;
     private final VariableOrder order;
     private final Set<Counter> tracked;
-    private final int intervalCount;
     private final Predicate<Point> isEnabled;
     private final Map<Rule, Diagram<Set<Outcome>>> diagrams = new HashMap<>();
 
-    /** @param intervalCount the number of intervals into which a large diagram's durations merge, or {@link #EXACT} */
     DiagramBuilder(
-            SetVerifier verifier,
-            VariableOrder order,
-            int budget,
-            Set<Counter> tracked,
-            int intervalCount,
-            Predicate<Point> isEnabled) {
+            SetVerifier verifier, VariableOrder order, int budget, Set<Counter> tracked, Predicate<Point> isEnabled) {
         this.verifier = verifier;
         this.order = order;
         this.tracked = tracked;
-        this.intervalCount = intervalCount;
         this.isEnabled = isEnabled;
         store = new DiagramStore(budget, order.sharedFaults.size());
     }
@@ -78,7 +65,7 @@ final class DiagramBuilder {
     Diagram<Set<Outcome>> buildRule(Rule rule) {
         if (!diagrams.containsKey(rule)) {
             Set<Progress> initial = new HashSet<>();
-            enterState(rule.initialState, Interval.ZERO, List.of(), initial);
+            enterState(rule.initialState, 0, List.of(), initial);
             Diagram<Set<Progress>> runs = DiagramStore.createConstant(initial);
             for (Optional<Child> next = findNextChild(runs); next.isPresent(); next = findNextChild(runs)) {
                 Child child = next.get();
@@ -89,7 +76,10 @@ final class DiagramBuilder {
                         set -> set.stream().anyMatch(run -> run.getAwaitedChild() == child),
                         (set, outcomes) -> advanceRuns(set, child, outcomes));
             }
-            diagrams.put(rule, finishRuns(runs));
+            diagrams.put(
+                    rule,
+                    store.mapValues(
+                            runs, set -> set.stream().map(Progress::outcome).collect(Collectors.toSet())));
         }
         return diagrams.get(rule);
     }
@@ -111,69 +101,34 @@ final class DiagramBuilder {
                 advanced.add(run);
                 continue;
             }
-            Interval start = run.stageStart().add(Interval.of(child.spec.offsetMs()));
+            long startMs = run.stageStartMs() + child.spec.offsetMs();
             for (Outcome outcome : outcomes) {
-                List<Event> events = run.outcome().mergeEvents(outcome, start);
+                List<Event> events = run.outcome().mergeEvents(outcome, startMs);
                 long guard = run.guard() + verifier.graph.getResults().getGuardTerm(child, outcome.result());
-                Interval end = run.outcome().end().computeMax(start.add(outcome.end()));
+                long endMs = Math.max(run.outcome().endMs(), startMs + outcome.endMs());
                 if (events != null && run.childIndex() + 1 < run.state().children.length) {
                     advanced.add(new Progress(
-                            run.state(), run.childIndex() + 1, guard, run.stageStart(), new Outcome(0, end, events)));
+                            run.state(),
+                            run.childIndex() + 1,
+                            guard,
+                            run.stageStartMs(),
+                            new Outcome(0, endMs, events)));
                 } else if (events != null) {
-                    enterState(run.state().getSuccessor(guard), end, events, advanced);
+                    enterState(run.state().getSuccessor(guard), endMs, events, advanced);
                 }
             }
         }
         return advanced;
     }
 
-    private void enterState(State state, Interval start, List<Event> earlierEvents, Set<Progress> runs) {
-        List<Event> events = state == null
-                ? null
-                : Outcome.resolveTests(
-                        earlierEvents,
-                        event -> event.time() != null
-                                && event.time().maxMs() <= start.minMs()
-                                && order.isOwner(state.rule, event.counter()));
+    private void enterState(State state, long startMs, List<Event> earlierEvents, Set<Progress> runs) {
+        Predicate<Event> isDecided = event -> event.timeMs() <= startMs && order.isOwner(state.rule, event.counter());
+        List<Event> events = state == null ? null : Outcome.resolveTests(earlierEvents, isDecided);
         if (events != null && state.action instanceof Action.End end) {
-            runs.add(new Progress(
-                    null, 0, 0, null, new Outcome(state.result, start.add(Interval.of(end.tailMs())), events)));
+            runs.add(new Progress(null, 0, 0, 0, new Outcome(state.result, startMs + end.tailMs(), events)));
         } else if (events != null) {
-            runs.add(new Progress(state, 0, 0, start, new Outcome(0, start, events)));
+            runs.add(new Progress(state, 0, 0, startMs, new Outcome(0, startMs, events)));
         }
-    }
-
-    /** In a large diagram, replaces the outcomes with the same result and events and a similar duration by their hull. */
-    private Diagram<Set<Outcome>> finishRuns(Diagram<Set<Progress>> runs) {
-        if (intervalCount == EXACT || runs.nodeCount() <= MAX_NODES_WITHOUT_WIDENING) {
-            return store.mapValues(
-                    runs, set -> set.stream().map(Progress::outcome).collect(Collectors.toSet()));
-        }
-        List<Outcome> outcomes = runs.values().stream()
-                .flatMap(Set::stream)
-                .map(Progress::outcome)
-                .toList();
-        long faultFreeMs = runs.root().value.stream()
-                .mapToLong(run -> run.outcome().end().maxMs())
-                .max()
-                .orElse(0);
-        Function<Outcome, Outcome> toKey = outcome -> {
-            long delayMs = outcome.end().maxMs() - faultFreeMs;
-            long index = Long.signum(delayMs) * (long) Math.ceil(intervalCount * Math.log(1.0 + Math.abs(delayMs)));
-            return new Outcome(
-                    outcome.result(),
-                    Interval.of(index),
-                    outcome.events().stream().map(event -> event.withTime(null)).toList());
-        };
-        Map<Outcome, Outcome> hulls =
-                outcomes.stream().collect(Collectors.toMap(toKey, outcome -> outcome, Outcome::computeHull));
-        return store.mapValues(
-                runs,
-                set -> set.stream()
-                        .map(Progress::outcome)
-                        .map(toKey)
-                        .map(hulls::get)
-                        .collect(Collectors.toSet()));
     }
 
     private Diagram<Set<Outcome>> buildChild(Child child) {
@@ -185,23 +140,23 @@ final class DiagramBuilder {
             return store.mapValues(
                     buildChild(deadline.operand), set -> applyTimeout(set, 0, deadline.timeoutMs, false));
         } else if (child instanceof Child.CounterTest test) {
-            Interval time = test.isFinal ? null : Interval.ZERO;
+            long timeMs = test.isFinal ? Outcome.UNTIMED : 0;
             return DiagramStore.createConstant(Set.of(
-                    createUse(ResultTable.TRUE, test.counter, Kind.TRUE_TEST, test.atLeast, time),
-                    createUse(ResultTable.FALSE, test.counter, Kind.FALSE_TEST, test.atLeast, time)));
+                    createUse(ResultTable.TRUE, test.counter, Kind.TRUE_TEST, test.atLeast, timeMs),
+                    createUse(ResultTable.FALSE, test.counter, Kind.FALSE_TEST, test.atLeast, timeMs)));
         } else if (child instanceof Child.CounterAdd add) {
-            Interval time = order.timedCounters.contains(add.counter) ? Interval.ZERO : null;
-            return DiagramStore.createConstant(Set.of(createUse(ResultTable.OK, add.counter, Kind.ADDITION, 0, time)));
+            long timeMs = order.timedCounters.contains(add.counter) ? 0 : Outcome.UNTIMED;
+            return DiagramStore.createConstant(
+                    Set.of(createUse(ResultTable.OK, add.counter, Kind.ADDITION, 0, timeMs)));
         }
         boolean isTrue = verifier.scenario.isOn(((Child.AttributeTest) child).variable);
-        return DiagramStore.createConstant(Set.of(new Outcome(isTrue ? ResultTable.TRUE : ResultTable.FALSE, 0)));
+        return DiagramStore.createConstant(
+                Set.of(new Outcome(isTrue ? ResultTable.TRUE : ResultTable.FALSE, 0, List.of())));
     }
 
-    private Outcome createUse(int result, Counter counter, Kind kind, int atLeast, Interval time) {
+    private Outcome createUse(int result, Counter counter, Kind kind, int atLeast, long timeMs) {
         return new Outcome(
-                result,
-                Interval.ZERO,
-                tracked.contains(counter) ? List.of(new Event(counter, kind, atLeast, time)) : List.of());
+                result, 0, tracked.contains(counter) ? List.of(new Event(counter, kind, atLeast, timeMs)) : List.of());
     }
 
     private Diagram<Set<Outcome>> buildRpc(Child.Rpc rpc) {
@@ -216,7 +171,7 @@ final class DiagramBuilder {
             effects = addEffect(effects, new Point(0, rpc), order.sharedFaults.size() + Site.REQUEST, REQUEST_LOST);
             effects = addEffect(effects, new Point(0, rpc), order.sharedFaults.size() + Site.RESPONSE, RESPONSE_LOST);
         }
-        Set<Outcome> refusal = Set.of(new Outcome(ResultTable.UNAVAILABLE, 0));
+        Set<Outcome> refusal = Set.of(new Outcome(ResultTable.UNAVAILABLE, 0, List.of()));
         return store.combineDiagrams(
                 effects,
                 buildRule(rpc.handler.rule),
@@ -243,17 +198,10 @@ final class DiagramBuilder {
     private static Set<Outcome> applyTimeout(Set<Outcome> outcomes, long latencyMs, long timeoutMs, boolean isLost) {
         Set<Outcome> wrapped = new HashSet<>();
         for (Outcome outcome : outcomes) {
-            Interval end = outcome.end().add(Interval.of(2 * latencyMs));
-            List<Event> events = outcome.events().stream()
-                    .map(event -> event.addOffset(Interval.of(latencyMs)))
-                    .toList();
-            if (isLost || end.maxMs() > timeoutMs) {
-                wrapped.add(new Outcome(ResultTable.TIMEOUT, Interval.of(timeoutMs), events));
-            }
-            if (!isLost && end.minMs() <= timeoutMs) {
-                wrapped.add(new Outcome(
-                        outcome.result(), new Interval(end.minMs(), Math.min(end.maxMs(), timeoutMs)), events));
-            }
+            long endMs = outcome.endMs() + 2 * latencyMs;
+            int result = isLost || endMs > timeoutMs ? ResultTable.TIMEOUT : outcome.result();
+            wrapped.add(new Outcome(
+                    result, isLost ? timeoutMs : Math.min(endMs, timeoutMs), outcome.shiftEvents(latencyMs)));
         }
         return wrapped;
     }

@@ -14,11 +14,10 @@ import org.ldfi.lineage.graph.Counter;
 
 /**
  * Reads the failing sets from the root's diagram. A false alarm below the current size may hide failing supersets, so
- * the solver then tracks more counters or narrows the intervals, and builds the diagrams again.
+ * the solver then tracks more counters and builds the diagrams again.
  */
 final class DiagramSolver {
     private static final int MAX_FALSE_ALARMS = 10_000;
-    private static final int MAX_INTERVAL_COUNT = 256;
 
     private final SetVerifier verifier;
     private final VariableOrder order;
@@ -26,14 +25,12 @@ final class DiagramSolver {
     /** The true variables of the current path, or of the false alarm at which the last traversal stopped. */
     private final LongArrayList path = new LongArrayList();
 
-    private int intervalCount;
     private int falseAlarmCount;
     private int buildCount;
     private long workCount;
 
-    DiagramSolver(SetVerifier verifier, int intervalCount) {
+    DiagramSolver(SetVerifier verifier) {
         this.verifier = verifier;
-        this.intervalCount = intervalCount;
         order = new VariableOrder(verifier);
     }
 
@@ -41,16 +38,14 @@ final class DiagramSolver {
     String enumerateSets(int maxFaults) {
         for (int size = 0; size <= maxFaults; size++) {
             while (!verifyAlarms(size, maxFaults)) {
-                refineAbstraction();
+                trackCounters();
             }
         }
-        return String.format(
-                "%d builds, %,d apply steps, %d tracked counters, %s intervals",
-                buildCount, workCount, tracked.size(), intervalCount == DiagramBuilder.EXACT ? "no" : intervalCount);
+        return String.format("%d builds, %,d apply steps, %d tracked counters", buildCount, workCount, tracked.size());
     }
 
     private boolean verifyAlarms(int size, int maxFaults) {
-        DiagramBuilder builder = new DiagramBuilder(verifier, order, size, tracked, intervalCount, point -> true);
+        DiagramBuilder builder = new DiagramBuilder(verifier, order, size, tracked, point -> true);
         Node<Boolean> root = builder.buildAlarms().root();
         buildCount++;
         workCount += builder.store.getWorkCount();
@@ -80,11 +75,8 @@ final class DiagramSolver {
         return true;
     }
 
-    private void refineAbstraction() {
-        if (!isPathAlarm()) {
-            intervalCount = intervalCount < MAX_INTERVAL_COUNT ? intervalCount * 4 : DiagramBuilder.EXACT;
-            return;
-        }
+    /** Tracks a minimal set of further counters that removes the false alarm of {@code path}. */
+    private void trackCounters() {
         List<Counter> added = new ArrayList<>(order.testedCounters);
         added.removeAll(tracked);
         // The counters with the fewest enclosing rules are the cheapest to track.
@@ -107,7 +99,7 @@ final class DiagramSolver {
         }
     }
 
-    /** Evaluates the path with exact durations, in small diagrams that have only its variables. */
+    /** Evaluates the path in small diagrams that have only its variables. */
     private boolean isPathAlarm() {
         List<Point> points = path.longStream().mapToObj(order::resolveVariable).toList();
         Node<Boolean> node = new DiagramBuilder(
@@ -115,7 +107,6 @@ final class DiagramSolver {
                         order,
                         path.size(),
                         tracked,
-                        DiagramBuilder.EXACT,
                         point -> points.stream()
                                 .anyMatch(each -> point.rpc() == null ? each.equals(point) : each.rpc() == point.rpc()))
                 .buildAlarms()

@@ -59,7 +59,7 @@ final class SatSolver extends SpanEncoder {
         this.maxFaults = maxFaults;
         this.isLazy = isLazy;
         order = new VariableOrder(verifier);
-        faultFreeOutcomes = new DiagramBuilder(verifier, order, 0, Set.of(), DiagramBuilder.EXACT, point -> false);
+        faultFreeOutcomes = new DiagramBuilder(verifier, order, 0, Set.of(), point -> false);
         faultCount = IntStream.rangeClosed(0, maxFaults).map(index -> FALSE).toArray();
         for (int fault : order.sharedFaults) {
             faultCount = circuit.addToCount(faultCount, getFaultLiteral(fault));
@@ -154,7 +154,7 @@ final class SatSolver extends SpanEncoder {
                 .toArray();
         int isFaultFree = FALSE;
         for (Outcome outcome : faultFreeOutcomes.buildRule(rule).root().value) {
-            int[] expected = clampWord(createWord(outcome.end().minMs()), duration.length);
+            int[] expected = clampWord(createWord(outcome.endMs()), duration.length);
             isFaultFree = circuit.createOr(
                     isFaultFree,
                     circuit.createAnd(

@@ -91,9 +91,6 @@ final class SetVerifier {
     }
 
     List<FaultSet> listFaultSets() {
-        return minimalSets.stream()
-                .map(scenario.getSites()::toFaultSet)
-                .sorted()
-                .toList();
+        return minimalSets.stream().map(scenario.getSites()::toFaultSet).toList();
     }
 }

@@ -3,6 +3,7 @@ package org.ldfi.benchmarks.solvers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -39,7 +40,7 @@ public final class SolverRace implements Callable<Integer> {
     @Option(names = "--runs")
     private int runCount = 3;
 
-    @Option(names = "--timeout-s", description = "For each run.")
+    @Option(names = "--timeout-s", description = "For each run. A design that gives no answer does not run again.")
     private int timeoutSeconds = 60;
 
     @Option(names = "--expected", description = "Lines above --max-faults are ignored. Default: the first answer.")
@@ -62,9 +63,14 @@ public final class SolverRace implements Callable<Integer> {
                         .filter(line -> line.split(" ").length <= maxFaults)
                         .toList();
         boolean allEqual = true;
-        for (int runIndex = 0; runIndex < runCount * designs.size(); runIndex++) {
-            Design.Answer answer = timeSearch(designs.get(runIndex % designs.size()), lineage);
-            if (answer != null) {
+        List<Design> remaining = new ArrayList<>(designs);
+        for (int runIndex = 0; runIndex < runCount; runIndex++) {
+            for (Design design : List.copyOf(remaining)) {
+                Design.Answer answer = timeSearch(design, lineage);
+                if (answer == null) {
+                    remaining.remove(design);
+                    continue;
+                }
                 List<String> actual =
                         answer.sets().stream().map(FaultSet::toString).sorted().toList();
                 expected = expected == null ? actual : expected;
