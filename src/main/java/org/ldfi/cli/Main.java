@@ -7,6 +7,8 @@ import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.model.InputException;
 import org.ldfi.model.TargetException;
@@ -82,6 +84,13 @@ public final class Main {
         if (failure instanceof TargetException) {
             err.println("ldfi: the target gave no usable answer: " + failure.getMessage());
             return ExitCode.INCOMPLETE;
+        }
+        if (Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(OutOfMemoryError.class::isInstance)) {
+            err.println(
+                    "ldfi: the heap of " + (Runtime.getRuntime().maxMemory() >> 20)
+                            + " MiB is exhausted; raise it with LDFI_JAVA_OPTIONS=-Xmx..., or use fewer --workers or a smaller input");
+            return ExitCode.INTERNAL_ERROR;
         }
         err.print("ldfi: internal error: ");
         failure.printStackTrace(err);

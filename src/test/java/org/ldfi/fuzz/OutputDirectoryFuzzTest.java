@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 import static org.ldfi.fuzz.Fuzzer.checkMutations;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
@@ -64,6 +66,19 @@ class OutputDirectoryFuzzTest {
             assertNoInternalError(runLdfi("compare", output, output));
             assertNoInternalError(runLdfi("report", output));
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "result.json, formula, '\"complete_up_to\": 2', '\"complete_up_to\": -1'",
+        "result.json, report, '\"request_index\": 0', '\"request_index\": -1'",
+        "stories.json, report, '\"crash:', '\"crash'"
+    })
+    void valueOutOfRangeIsRefused(String name, String command, String original, String replacement) throws IOException {
+        Path file = output.resolve(name);
+        Files.writeString(file, Files.readString(file).replace(original, replacement));
+
+        runLdfi(command, output).assertRefused("ldfi: ");
     }
 
     @Test

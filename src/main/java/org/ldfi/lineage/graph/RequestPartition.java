@@ -1,12 +1,17 @@
 package org.ldfi.lineage.graph;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.RandomAccess;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.ldfi.lineage.graph.proto.AttributeTestMessage;
 import org.ldfi.model.Request;
 import org.ldfi.model.SpanKind;
@@ -67,16 +72,37 @@ public final class RequestPartition {
     }
 
     private List<BitSet> computeClasses() {
-        Map<Object, BitSet> classesBySignature = new LinkedHashMap<>();
+        Map<Object, IntList> membersBySignature = new LinkedHashMap<>();
         for (int index = 0; index < requests.size(); index++) {
             Request request = requests.get(index);
             Object signature = attributesTraced
                     ? tests.stream().map(test -> test.matches(request)).toList()
                     : request.projectAttributes(classBy);
-            classesBySignature
-                    .computeIfAbsent(signature, absent -> new BitSet())
-                    .set(index);
+            membersBySignature
+                    .computeIfAbsent(signature, absent -> new IntArrayList(1))
+                    .add(index);
         }
-        return List.copyOf(classesBySignature.values());
+        return new LazyClasses(List.copyOf(membersBySignature.values()));
+    }
+
+    /** Before the first trace each distinct request is a class, and all their bit sets would take quadratic space. */
+    private static final class LazyClasses extends AbstractList<BitSet> implements RandomAccess {
+        private final List<IntList> members;
+        private final Map<Integer, BitSet> bitSetsByIndex = new ConcurrentHashMap<>();
+
+        LazyClasses(List<IntList> members) {
+            this.members = members;
+        }
+
+        @Override
+        public BitSet get(int index) {
+            return bitSetsByIndex.computeIfAbsent(
+                    index, absent -> members.get(index).intStream().collect(BitSet::new, BitSet::set, BitSet::or));
+        }
+
+        @Override
+        public int size() {
+            return members.size();
+        }
     }
 }

@@ -30,6 +30,12 @@ public record CampaignResult(
         List<String> notices,
         List<FindingRecord> findings,
         List<ProgressSample> progress) {
+    public CampaignResult {
+        if (completeUpTo != null && (completeUpTo < 0 || completeUpTo > maxFaults)) {
+            throw new IllegalArgumentException("complete_up_to is " + completeUpTo + ", expected 0 to " + maxFaults);
+        }
+    }
+
     /**
      * What the verdict holds for.
      *

@@ -31,6 +31,12 @@ public record FindingRecord(
         double requestShare,
         String evidenceDigest,
         String replay) {
+    public FindingRecord {
+        if (requestIndex < 0) {
+            throw new IllegalArgumentException("request_index is " + requestIndex + ", expected 0 or more");
+        }
+    }
+
     public Experiment toExperiment() {
         return new Experiment(seed, request, faults);
     }

@@ -2,6 +2,7 @@ package org.ldfi.report.story;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.ldfi.model.Fault;
 import org.ldfi.report.story.Story.Kind;
 import org.ldfi.report.story.Story.Node;
 import org.ldfi.report.story.Story.Observation;
@@ -67,7 +68,7 @@ public final class StoryTree {
                 parts.add("(extra)");
             }
         }
-        node.faults().forEach(id -> parts.add("✗ " + id.substring(0, id.indexOf(':'))));
+        node.faults().forEach(id -> parts.add("✗ " + Fault.parse(id).kind().getLabel()));
         if (!node.note().isEmpty()) {
             parts.add("[" + node.note() + "]");
         }
