@@ -82,6 +82,7 @@ public final class Backups {
         return Epoch.newBuilder()
                 .setNumber(epochNumber)
                 .setStart(last)
+                .setRestored(true)
                 .setSearchVersion(SearchVersion.CURRENT)
                 .build();
     }

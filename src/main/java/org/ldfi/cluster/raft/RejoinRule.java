@@ -73,6 +73,13 @@ public final class RejoinRule {
 
     Decision decide() {
         NodeState best = findMostAdvanced();
+        // A restore sees no other disk, so only the clock puts its epoch after the cluster's.
+        if (self.getEpoch().getRestored() && isEpochUnused(self) && getEpochNumber(best) > getEpochNumber(self)) {
+            return waitFor(
+                    "its restored backup is not in use, because " + best.getName()
+                            + " has a later epoch; this machine's clock may have been behind",
+                    "to apply the backup, stop every coordinator, correct the clock and restore it again; to keep the cluster's log, stop this coordinator and delete its data directory");
+        }
         if (answers.size() < names.size()) {
             return decideWithLeader(getEpochNumber(best));
         }
@@ -87,9 +94,7 @@ public final class RejoinRule {
                 .sorted()
                 .toList();
         // A new epoch is on one disk only, until the others have copied it.
-        boolean isEpochNew = getEpochNumber(best) > 0
-                && best.getLastEntry().equals(best.getEpoch().getStart());
-        if (lostNames.size() >= getMajority() && !isEpochNew) {
+        if (lostNames.size() >= getMajority() && !isEpochUnused(best)) {
             return waitFor(
                     "a majority of the coordinators have lost their logs (" + String.join(", ", lostNames)
                             + "), so acknowledged results may be missing from the others",
@@ -173,6 +178,11 @@ public final class RejoinRule {
 
     private int getMajority() {
         return names.size() / 2 + 1;
+    }
+
+    private static boolean isEpochUnused(NodeState node) {
+        return getEpochNumber(node) > 0
+                && node.getLastEntry().equals(node.getEpoch().getStart());
     }
 
     private static long getEpochNumber(NodeState node) {

@@ -161,6 +161,24 @@ class RejoinRuleTest {
                 .contains("version of ldfi differs from that of node-1, node-2");
     }
 
+    @Test
+    void aBackupThatWasRestoredUnderASlowClockIsNotSilentlyReplaced() {
+        NodeState restored = createRestarted(0, 2, 10).toBuilder()
+                .setEpoch(Epoch.newBuilder()
+                        .setNumber(5)
+                        .setStart(LogPositions.of(2, 10))
+                        .setRestored(true))
+                .build();
+        NodeState used =
+                restored.toBuilder().setLastEntry(LogPositions.of(3, 11)).build();
+        NodeState leader = activate(createRestarted(1, 4, 40), true);
+        NodeState follower = activate(createRestarted(2, 4, 40), false);
+
+        assertThat(((Wait) decide(restored, leader, follower)).blocker().getReason())
+                .contains("restored backup is not in use");
+        assertThat(decide(used, leader, follower)).isEqualTo(new Copy(leader, 4));
+    }
+
     private static NodeState upgrade(NodeState node) {
         return node.toBuilder().setSearchVersion(2).build();
     }
