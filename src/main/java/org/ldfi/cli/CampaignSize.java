@@ -24,6 +24,7 @@ import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.model.TraceNode;
 import org.ldfi.report.text.Formats;
+import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.target.TargetFactory;
 import org.ldfi.target.TargetSpec;
@@ -112,16 +113,7 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
                 + (options.packing() == SearchOptions.Packing.OFF
                         ? UNPACKED_EXPERIMENT_FACTOR * work
                         : PACKED_EXPERIMENT_FACTOR * Math.sqrt(work));
-        long requestGroupCount = evidence.attributesTraced()
-                ? 1
-                : options.requests().stream()
-                        .map(request -> options.classBy().isEmpty()
-                                ? request
-                                : options.classBy().stream()
-                                        .map(request.attributes()::get)
-                                        .toList())
-                        .distinct()
-                        .count();
+        long requestGroupCount = evidence.attributesTraced() ? 1 : new RequestGroups(options).getGroupCount();
         return (double) options.seeds().size()
                 * requestGroupCount
                 * (isWholeRun() ? countFaultSets() : Math.min(guardedCount, countFaultSets()));

@@ -40,13 +40,13 @@ final class ExplainCommand extends Subcommand {
         CampaignDirectory directory = CampaignDirectory.open(path);
         SearchOptions options = directory.readManifest().options();
         Request request = requestSelector.selectRequest(options.requests());
-        Experiment asked = new Experiment(seedSelector.selectSeed(options.seeds()), request, new FaultSet(faults));
+        Experiment query = new Experiment(seedSelector.selectSeed(options.seeds()), request, new FaultSet(faults));
         DirectoryTarget.checkFaults(directory, faults);
         List<ExperimentRecord> experiments = new ArrayList<>();
         directory.forEachExperiment(experiments::add);
         for (int index = 0; index < experiments.size(); index++) {
             ExperimentRecord run = experiments.get(index);
-            if (run.toExperiment().equals(asked)) {
+            if (run.toExperiment().equals(query)) {
                 boolean passed = run.outcome() == Outcome.PASS;
                 printLine((passed ? "Safe" : "Not safe") + ": experiment " + (index + 1)
                         + " ran this set, with the outcome " + run.outcome().getLabel()
@@ -56,22 +56,21 @@ final class ExplainCommand extends Subcommand {
         }
         int requestIndex = requestSelector.selectIndex(options.requests());
         Explanation explanation = SearchWorker.inspectLineage(options, directory.readLineageDeltas())
-                .map(inspector -> inspector.explainFaults(asked.seed(), requestIndex, asked.faults()))
+                .map(inspector -> inspector.explainFaults(query.seed(), requestIndex, query.faults()))
                 .orElse(new Explanation(null, List.of()));
         boolean hasDerivableKinds =
                 faults.stream().allMatch(fault -> options.filter().kinds().contains(fault.kind()));
         if (explanation.result() == null || !hasDerivableKinds) {
-            return explainUnderived(directory, asked, requestIndex);
+            return explainUnderived(directory, query, requestIndex);
         }
         printDerivation(explanation, experiments);
         return Results.PASS.equals(explanation.result()) ? ExitCode.OK : ExitCode.FINDINGS;
     }
 
-    private int explainUnderived(CampaignDirectory directory, Experiment asked, int requestIndex) {
+    private int explainUnderived(CampaignDirectory directory, Experiment query, int requestIndex) {
         List<FailingSet> subsets = new ArrayList<>();
         directory.forEachFailingSet(set -> {
-            if (set.seed() == asked.seed()
-                    && set.requests().get(requestIndex)
+            if (set.matchesRequest(query.seed(), requestIndex)
                     && faults.containsAll(set.faults().faults())) {
                 subsets.add(set);
             }

@@ -39,9 +39,7 @@ final class FaultSetsCommand extends Subcommand {
             getErr().println(ResultText.describeVerdict(result));
         }
         directory.forEachFailingSet(set -> {
-            if (set.seed() == seed
-                    && set.requests().get(requestIndex)
-                    && (selectedId == null || selectedId.equals(set.findingId()))) {
+            if (set.matchesRequest(seed, requestIndex) && (selectedId == null || selectedId.equals(set.findingId()))) {
                 getOut().print(set.faults() + "\n");
             }
         });

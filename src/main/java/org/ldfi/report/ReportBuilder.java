@@ -43,7 +43,7 @@ public final class ReportBuilder {
         }
 
         void addSet(FailingSet set) {
-            if (set.seed() == finding.seed() && set.requests().get(finding.requestIndex())) {
+            if (set.matchesRequest(finding.seed(), finding.requestIndex())) {
                 countsBySize.merge(set.faults().size(), 1L, Long::sum);
                 if (smallestSets.add(set.faults()) && smallestSets.size() > MAX_SAMPLE_SET_COUNT) {
                     smallestSets.pollLast();

@@ -8,22 +8,32 @@ import org.ldfi.model.Judgement;
 public final class DeterminismCheck {
     private final ExperimentTable experiments;
     private @Nullable String targetVersion;
+    private @Nullable String disagreement;
 
     DeterminismCheck(ExperimentTable experiments) {
         this.experiments = experiments;
     }
 
+    /** Returns the description of the first disagreement, or null. */
     @Nullable
-    String getTargetVersion() {
-        return targetVersion;
+    String getDisagreement() {
+        return disagreement;
+    }
+
+    /** Returns whether {@code judgement}, a result of {@code row}, agrees with the earlier results. */
+    boolean checkResult(int row, Judgement judgement, boolean isInherited) {
+        String found = findDisagreement(row, judgement, isInherited);
+        if (disagreement == null) {
+            disagreement = found;
+        }
+        return found == null;
     }
 
     /**
      * Returns how {@code judgement}, a result of {@code row}, contradicts an earlier result, or null. Only the outcome of
      * a new result is compared with an inherited one, because another version may have other reasons and digests.
      */
-    @Nullable
-    String findDisagreement(int row, Judgement judgement, boolean isInherited) {
+    private @Nullable String findDisagreement(int row, Judgement judgement, boolean isInherited) {
         if (judgement.nondeterminism() != null) {
             return "the target is not deterministic under " + describeExperiment(experiments.getExperiment(row)) + ": "
                     + judgement.nondeterminism();

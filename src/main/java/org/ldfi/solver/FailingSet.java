@@ -9,4 +9,8 @@ import org.ldfi.model.FaultSet;
  * @param requests the indexes of the requests for which it is minimal; shared between sets, so never modified
  * @param predicted whether the set has no result for the first of {@code requests}
  */
-public record FailingSet(long seed, BitSet requests, FaultSet faults, String findingId, boolean predicted) {}
+public record FailingSet(long seed, BitSet requests, FaultSet faults, String findingId, boolean predicted) {
+    public boolean matchesRequest(long requestSeed, int requestIndex) {
+        return seed == requestSeed && requests.get(requestIndex);
+    }
+}

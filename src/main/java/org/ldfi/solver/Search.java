@@ -48,7 +48,6 @@ public final class Search {
 
     public static final long UNLIMITED_EXPERIMENTS = Long.MAX_VALUE;
 
-    private static final int CONFIRMATION_PRIORITY = Integer.MIN_VALUE;
     /** A search with more experiments than this has fallen back to whole-run, where a warm start gains nothing. */
     private static final int MAX_INHERITED_GUESS_COUNT = 50_000;
 
@@ -57,21 +56,16 @@ public final class Search {
     private final ExperimentTable experiments = new ExperimentTable(faultSets);
     private final DeterminismCheck determinismCheck = new DeterminismCheck(experiments);
     private final TaskTable tasks;
+    private final RunRequests requests;
     private final List<ByteString> deltas = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
     /** Confirmed findings whose sets were withdrawn. Their representatives do fail, but may not be minimal. */
     private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
 
-    // These three describe the current strategy, and are cleared by a fall-back.
-    private final BitSet requestedRows = new BitSet();
-    private final BitSet freshRequestedRows = new BitSet();
-    private final BitSet deliveredRows = new BitSet();
-
     private FindingTable findings;
     private Strategy strategy;
     private SearchOptions.Mode mode;
     private @Nullable String fallBackReason;
-    private @Nullable String nondeterminism;
     private boolean trustsAttributes = true;
     private int roundCount;
 
@@ -96,6 +90,7 @@ public final class Search {
         this.options = options;
         this.mode = options.mode();
         this.tasks = new TaskTable(maxExperiments, options.workerCount());
+        this.requests = new RunRequests(experiments, tasks, deltas::size);
         this.findings = new FindingTable(options, faultSets, experiments);
         inherited.forEachOrdered(this::inheritResult);
         if (getExperimentCount() > 0) {
@@ -124,7 +119,7 @@ public final class Search {
     /** Counts a result of another {@link SearchVersion}. The strategy does not learn of it. */
     public Effect inheritResult(CountedExperiment counted) {
         int row = experiments.internExperiment(counted.experiment(), counted.purpose(), counted.round());
-        boolean isConsistent = checkDeterminism(row, counted.judgement(), true);
+        boolean isConsistent = determinismCheck.checkResult(row, counted.judgement(), true);
         boolean isNew = !experiments.isCounted(row);
         if (isNew) {
             experiments.inheritResult(row, counted.judgement());
@@ -168,7 +163,7 @@ public final class Search {
     }
 
     public Status getStatus() {
-        if (nondeterminism != null) {
+        if (getNondeterminism() != null) {
             return Status.NONDETERMINISTIC;
         }
         if (getCompleteSize() == options.maxFaults()) {
@@ -182,7 +177,7 @@ public final class Search {
      * decreases when the target is found to break a promise.
      */
     public int getCompleteSize() {
-        if (nondeterminism != null) {
+        if (getNondeterminism() != null) {
             return -1;
         }
         return Math.min(options.maxFaults(), Math.min(strategy.getCompleteSize(), findings.getConfirmedSize()));
@@ -190,12 +185,7 @@ public final class Search {
 
     /** Returns the description of the first disagreement between results, or null. */
     public @Nullable String getNondeterminism() {
-        return nondeterminism;
-    }
-
-    /** Returns the first version that the target reported, or null. */
-    public @Nullable String getTargetVersion() {
-        return determinismCheck.getTargetVersion();
+        return determinismCheck.getDisagreement();
     }
 
     public SearchOptions getOptions() {
@@ -239,7 +229,8 @@ public final class Search {
 
     /** Returns the messages for the user about broken promises and weaker reasoning, oldest first. */
     public List<String> getNotices() {
-        return List.copyOf(notices);
+        return Stream.concat(notices.stream(), Stream.ofNullable(getNondeterminism()))
+                .toList();
     }
 
     /** Returns the target's promises on which the conclusions rest. */
@@ -274,7 +265,7 @@ public final class Search {
     }
 
     private Effect applyAnswer(TaskResult.Solved solved) {
-        if (nondeterminism != null || !(tasks.findOpenTask(solved.taskId()) instanceof Task.Solve)) {
+        if (getNondeterminism() != null || !(tasks.findOpenTask(solved.taskId()) instanceof Task.Solve)) {
             return Effect.IGNORED;
         }
         tasks.closeTask(solved.taskId());
@@ -290,7 +281,7 @@ public final class Search {
         int row = tasks.getRow(taskId);
         Judgement judgement = ran.judgement();
         Task task = tasks.closeTask(taskId);
-        if (!checkDeterminism(row, judgement, false)) {
+        if (!determinismCheck.checkResult(row, judgement, false)) {
             if (!experiments.isCounted(row)) {
                 experiments.recordResult(row, judgement, false);
             }
@@ -302,36 +293,25 @@ public final class Search {
         experiments.recordResult(row, judgement, tasks.isFreshRun(taskId));
         int round = tasks.getRound(taskId);
         roundCount = Math.max(roundCount, round);
-        if (nondeterminism == null) {
+        if (getNondeterminism() == null) {
             findings.checkResult(row);
             // A cancelled run is counted, but its observation is for a strategy that has been replaced.
-            if (task instanceof Task.Run run && !deliveredRows.get(row)) {
-                deliveredRows.set(row);
+            if (task instanceof Task.Run run && requests.markDelivered(row)) {
                 strategy.acceptResult(run.experiment(), judgement, ran.observation(), round, ran.elapsedMs());
             }
         }
         return Effect.APPLIED;
     }
 
-    /** Returns whether {@code judgement} agrees with the earlier results, and records the first disagreement. */
-    private boolean checkDeterminism(int row, Judgement judgement, boolean isInherited) {
-        String disagreement = determinismCheck.findDisagreement(row, judgement, isInherited);
-        if (disagreement != null && nondeterminism == null) {
-            nondeterminism = disagreement;
-            notices.add(disagreement);
-        }
-        return disagreement == null;
-    }
-
     /** Does what the strategy's calls left for the end of the step, when all its reports are known. */
     private void finishStep() {
-        if (nondeterminism != null) {
+        if (getNondeterminism() != null) {
             return;
         }
-        findings.requestConfirmations(this::requestConfirmation);
+        findings.requestConfirmations(requests::requestConfirmation);
         if (findings.hasMisgroupedSet()) {
             findings = findings.regroupSets();
-            findings.requestConfirmations(this::requestConfirmation);
+            findings.requestConfirmations(requests::requestConfirmation);
         }
         Experiment refuted = findings.getRefutedExperiment();
         if (refuted != null && fallBackReason == null) {
@@ -339,7 +319,7 @@ public final class Search {
         }
         if (fallBackReason != null) {
             startWholeRunStrategy(fallBackReason);
-            findings.requestConfirmations(this::requestConfirmation);
+            findings.requestConfirmations(requests::requestConfirmation);
         }
         tasks.openAffordableRuns();
     }
@@ -347,10 +327,7 @@ public final class Search {
     private void startWholeRunStrategy(String reason) {
         withdrawFindings(reason + "; continuing with the whole-run search");
         fallBackReason = null;
-        tasks.cancelAllTasks();
-        requestedRows.clear();
-        freshRequestedRows.clear();
-        deliveredRows.clear();
+        requests.cancelRequests();
         deltas.add(DeltaEnvelope.FALL_BACK);
         mode = SearchOptions.Mode.WHOLE_RUN;
         strategy = new WholeRunStrategy(options, new Context(), trustsAttributes);
@@ -363,27 +340,11 @@ public final class Search {
         findings = new FindingTable(options, faultSets, experiments);
     }
 
-    private void requestConfirmation(int row, Experiment experiment, int round, boolean needsFreshRun) {
-        if (!experiments.hasResult(row)) {
-            requestRun(row, experiment, Purpose.CONFIRMATION, CONFIRMATION_PRIORITY, round);
-        }
-        if (needsFreshRun && !freshRequestedRows.get(row)) {
-            freshRequestedRows.set(row);
-            tasks.addRun(row, round, CONFIRMATION_PRIORITY, deltas.size(), experiment, Purpose.CONFIRMATION, true);
-        }
-    }
-
-    private void requestRun(int row, Experiment experiment, Purpose purpose, int priority, int round) {
-        if (!requestedRows.get(row)) {
-            requestedRows.set(row);
-            tasks.addRun(row, round, priority, deltas.size(), experiment, purpose, false);
-        }
-    }
-
     private final class Context implements StrategyContext {
         @Override
         public void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round) {
-            requestRun(experiments.internExperiment(experiment, purpose, round), experiment, purpose, priority, round);
+            requests.requestRun(
+                    experiments.internExperiment(experiment, purpose, round), experiment, purpose, priority, round);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package org.ldfi.cluster.config;
 
 import org.ldfi.model.InputException;
+import org.ldfi.target.socket.HostAddresses;
 
 /**
  * A coordinator's name and the ports that it listens on.
@@ -35,6 +36,6 @@ public record CoordinatorAddress(String name, String host, int port, int raftPor
 
     /** Returns {@code host:port}, with an IPv6 address in brackets. */
     public String formatAddress(int portNumber) {
-        return (host.contains(":") ? "[" + host + "]" : host) + ":" + portNumber;
+        return HostAddresses.formatAddress(host, portNumber);
     }
 }

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 
 /**
@@ -98,9 +99,7 @@ final class LogFile implements Closeable {
         // The directory and its ancestors may be as new as the file.
         for (Path parent = path.toAbsolutePath().getParent(); parent != null; parent = parent.getParent()) {
             if (Files.isWritable(parent) && Files.isReadable(parent)) {
-                try (FileChannel directory = FileChannel.open(parent)) {
-                    directory.force(true);
-                }
+                SyncedFiles.sync(parent);
             }
         }
     }

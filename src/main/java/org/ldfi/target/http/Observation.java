@@ -22,11 +22,11 @@ record Observation(
         @Nullable String checkError,
         @Nullable String processFailure) {
     Evidence toEvidence(@Nullable String nondeterminism) {
-        String gap = describeMissingEvidence();
+        String missingEvidence = describeMissingEvidence();
         String rootResult = violation == null ? Results.PASS : "fail";
         return new Evidence(
-                gap == null ? Boolean.valueOf(violation == null) : null,
-                gap == null ? violation : gap,
+                missingEvidence == null ? Boolean.valueOf(violation == null) : null,
+                missingEvidence == null ? violation : missingEvidence,
                 null,
                 false,
                 false,
@@ -52,8 +52,9 @@ record Observation(
     }
 
     private String describeOutcome() {
-        String gap = describeMissingEvidence();
-        return Objects.requireNonNullElse(violation, Results.PASS) + (gap == null ? "" : "; " + gap);
+        String missingEvidence = describeMissingEvidence();
+        return Objects.requireNonNullElse(violation, Results.PASS)
+                + (missingEvidence == null ? "" : "; " + missingEvidence);
     }
 
     private @Nullable String describeMissingEvidence() {

@@ -13,8 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Free TCP ports that stay free until a child process binds them, seconds later.
  *
- * <p>A port from {@code bind(0)} can be given to another process in between, which would then answer in the service's
- * place. So ports come from below the ephemeral range, and the UDP port of the same number serves as a machine-wide lock
+ * <p>A port from {@code bind(0)} can be given to another process in between, which would then answer instead of the
+ * service. So ports come from below the ephemeral range, and the UDP port of the same number serves as a machine-wide lock
  * among campaigns.
  */
 final class PortReservations implements AutoCloseable {

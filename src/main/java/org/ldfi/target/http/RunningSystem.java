@@ -12,13 +12,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 import org.ldfi.target.external.ShellCommand;
 import org.ldfi.target.http.Deployment.Instance;
@@ -195,10 +194,8 @@ final class RunningSystem implements AutoCloseable {
         processes.parallelStream().forEach(LoggedProcess::close);
         proxies.close();
         ports.close();
-        try (Stream<Path> paths = Files.walk(scratchDirectory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(path);
-            }
+        try {
+            SyncedFiles.deleteTree(scratchDirectory);
         } catch (IOException | UncheckedIOException e) {
             LOGGER.warn("cannot delete {}: {}", scratchDirectory, e.toString());
         }

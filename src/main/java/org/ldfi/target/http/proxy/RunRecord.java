@@ -57,7 +57,7 @@ public final class RunRecord {
         return attemptSummaries;
     }
 
-    /** Returns the names of calls that arrived during the run and could not be placed in any run. */
+    /** Returns the names of calls that arrived during the run and could not be assigned to any run. */
     public SortedSet<String> getUntracedCalls() {
         return untracedCalls;
     }
