@@ -14,7 +14,7 @@ from pathlib import Path
 
 LDFI = Path(__file__).resolve().parent.parent / "ldfi"
 MESH_OPTIONS = {
-    "small": "--services 20 --points 200 --request-count 20",
+    "small": "--services 30 --points 300 --request-count 20",
     "large": "--services 1000 --points 50000 --request-count 10000",
 }
 MAX_FAULTS = {"small": 3, "large": 1}

@@ -52,6 +52,9 @@ final class RunCommand extends Subcommand {
     private int runEmbedded() {
         TargetSpec spec = submissionOptions.readLocalSpec();
         ReportOptions reportOptions = outputOptions.getReportOptions();
+        if (!spec.runsCommands()) {
+            reportOptions.attachMesh(spec);
+        }
         try (TargetFactory factory = submissionOptions.createLocalFactory(spec)) {
             int workerCount = submissionOptions.getWorkerCount(factory);
             SubmissionOptions.Submission submission = submissionOptions.createSubmission(

@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.model.InputException;
 import org.ldfi.target.external.ExternalTarget;
@@ -69,12 +72,15 @@ public sealed interface TargetSpec {
 
     /** The text of a mesh file, which runs on the emulator. {@code sourceName} appears in messages. */
     record MeshText(String sourceName, String text) implements TargetSpec {
+        /** A command needs the mesh for its emulator, its digest and its reports, and a large one takes a second to parse. */
+        private static final Map<MeshText, Mesh> PARSED_MESHES = Collections.synchronizedMap(new WeakHashMap<>());
+
         public static MeshText read(Path file) {
             return new MeshText(file.toString(), MeshFile.readText(file));
         }
 
         public Mesh parseMesh() {
-            return MeshFile.parse(text, sourceName);
+            return PARSED_MESHES.computeIfAbsent(this, key -> MeshFile.parse(text, sourceName));
         }
 
         @Override

@@ -31,6 +31,7 @@ import org.ldfi.report.trace.TraceRecorder;
 import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.target.TargetFactory;
+import org.ldfi.target.TargetSpec;
 import picocli.CommandLine.Option;
 
 /** The options of every command that writes a campaign's reports. */
@@ -49,6 +50,7 @@ public final class ReportOptions {
 
     private final TraceRecorder recorder = new TraceRecorder();
     private @Nullable TargetFactory attachedFactory;
+    private @Nullable TargetSpec attachedMesh;
 
     /** Reads both inputs, so that a mistake in them is reported before a campaign starts. */
     public void validate(Path outputPath) {
@@ -81,10 +83,18 @@ public final class ReportOptions {
         return () -> recorder.wrapTarget(factory.openTarget());
     }
 
+    /** Lets the reports use a mesh that this process has parsed already, in place of the directory's copy. */
+    public void attachMesh(TargetSpec mesh) {
+        attachedMesh = mesh;
+    }
+
     /** Writes the reports of a campaign that has just ended. After a budget or a cancellation, no command runs again. */
     public Report writeReports(CampaignDirectory directory) {
         boolean mayRunCommands = directory.readResult().stopReason() == StopReason.COMPLETE;
         Function<TraceSource, Report> writer = source -> writeReports(directory, source.withRecorder(recorder));
+        if (attachedMesh != null) {
+            return DirectoryTraces.useSource(directory, attachedMesh, writer);
+        }
         return attachedFactory != null && mayRunCommands
                 ? writer.apply(DirectoryTraces.createSource(directory, attachedFactory, false))
                 : DirectoryTraces.useSource(directory, mayRunCommands, writer);

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.FailingSet;
 
@@ -22,6 +23,8 @@ public final class CampaignDirectory {
             List.of(MANIFEST_FILE, EXPERIMENTS_FILE, FAILING_SETS_FILE, LINEAGE_FILE);
 
     private final Path path;
+    /** The file is written once, and can hold megabytes. */
+    private volatile @Nullable CampaignManifest manifest;
 
     private CampaignDirectory(Path path) {
         this.path = path;
@@ -50,10 +53,15 @@ public final class CampaignDirectory {
     }
 
     public CampaignManifest readManifest() {
-        if (hasResult()) {
-            ChecksumFile.verifyFile(path, MANIFEST_FILE);
+        CampaignManifest current = manifest;
+        if (current == null) {
+            if (hasResult()) {
+                ChecksumFile.verifyFile(path, MANIFEST_FILE);
+            }
+            current = VersionedJson.readDocument(path.resolve(MANIFEST_FILE), CampaignManifest.class);
+            manifest = current;
         }
-        return VersionedJson.readDocument(path.resolve(MANIFEST_FILE), CampaignManifest.class);
+        return current;
     }
 
     public CampaignResult readResult() {
