@@ -12,6 +12,7 @@ import org.ldfi.mesh.generator.HostileMeshGenerator;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Target;
+import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
@@ -115,6 +116,26 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
             SearchAssertions.assertReplicaAgrees(search, campaign.getAppliedResults());
         }
         return summarizeSearch(search, answers);
+    }
+
+    /** Checks a search that inherits the first experiments of another search, as after an upgrade. */
+    public Summary checkInheritance() {
+        Target target = opacity.wrapTarget(new Emulator(mesh), seed);
+        Search first = new Search(options, Search.UNLIMITED_EXPERIMENTS);
+        new SimulatedCampaign(first, () -> target, seed).runToEnd(unused -> {});
+        long inheritedCount = new SplittableRandom(seed).nextLong(first.getExperimentCount()) + 1;
+        List<CountedExperiment> inherited =
+                first.streamExperiments(0).limit(inheritedCount).toList();
+
+        Search second = new Search(options, Search.UNLIMITED_EXPERIMENTS, inherited.stream());
+        new SimulatedCampaign(second, () -> target, seed + 1).runToEnd(unused -> {});
+
+        OracleAnswers answers = OracleAnswers.ofMesh(mesh, options);
+        assertThat(second.getStatus()).isEqualTo(Search.Status.COMPLETE);
+        assertThat(second.streamExperiments(0).limit(inheritedCount).toList()).isEqualTo(inherited);
+        answers.assertEqualSets(second);
+        SearchAssertions.assertFindingsReplay(second, target);
+        return summarizeSearch(second, answers);
     }
 
     /**

@@ -38,6 +38,14 @@ class DifferentialTest {
                         DifferentialCase.generateExtendedCase(seed).checkAndDescribe(DifferentialCase::checkCase));
     }
 
+    @Test
+    void searchThatInheritsExperimentsEqualsTheOracle() {
+        LongStream.range(0, 200)
+                .parallel()
+                .forEach(seed ->
+                        DifferentialCase.generateCase(seed).checkAndDescribe(DifferentialCase::checkInheritance));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {2267, 3912, 10178, 13364})
     void searchEqualsTheOracleOnCasesThatOnceFailed(long seed) {
