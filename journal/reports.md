@@ -2,7 +2,7 @@
 
 ## Where the traces come from
 
-A story needs a failing and a passing trace, and the campaign keeps neither. On the user's fleet an experiment costs 36 s.
+A diagnosis needs a failing and a passing trace, and the campaign keeps neither. On the user's fleet an experiment costs 36 s.
 
 | option | cost for 9 findings | outcome |
 | --- | --- | --- |
@@ -21,7 +21,7 @@ each finding instead of one for each request, and hides what the other faults di
 ## Folding
 
 One trace of playback.yaml has about 2,300 calls, and a crashed store is called from dozens of them, so "every span that
-differs" is not short. The story is a backward slice from the root instead: changed results, the delays under a timeout, and
+differs" is not short. The diagnosis is a backward slice from the root instead: changed results, the delays under a timeout, and
 the additions behind a counter test. The counter rule is what connects the two halves of the cold-cache defect, which are in
 different branches: the crash that skips `warmed += 1`, and the read that then runs.
 
@@ -34,7 +34,7 @@ What the first version got wrong, on playback-small.yaml:
 | "Every attempt failed" marked the last attempt as the cause. | The mark is on the step. | |
 
 A retry has no counterpart in the passing run, so it is compared with the first attempt; otherwise its whole subtree would
-count as different. On 700 hostile meshes, one story lacked one of its faults: a failed export had removed the span. Stories
+count as different. On 700 hostile meshes, one diagnosis lacked one of its faults: a failed export had removed the span. Diagnoses
 now say so.
 
 ## "Resolved"
@@ -67,5 +67,5 @@ still has an empty graph, so only the coordinator's merge could tell which ones 
 ## The page
 
 The data is one JSON element, and about 600 lines of plain JavaScript build the page from text nodes. A graph library was
-not needed: a story is a tree of 5 to 25 nodes, and 1,000 services are readable as rows of tiles with the edges of the
+not needed: a diagnosis is a tree of 5 to 25 nodes, and 1,000 services are readable as rows of tiles with the edges of the
 selected one only. A finding's body is built when it is opened. The page for 1,000 services is 290 kB and loaded in 170 ms.

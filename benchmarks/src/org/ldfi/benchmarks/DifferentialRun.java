@@ -18,8 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.ldfi.differential.DifferentialCase;
 import org.ldfi.differential.DifferentialCase.Summary;
-import org.ldfi.differential.Lie;
 import org.ldfi.differential.Opacity;
+import org.ldfi.differential.PromiseViolation;
 import org.ldfi.solver.SearchOptions;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -46,8 +46,8 @@ public final class DifferentialRun implements Callable<Integer> {
     @Option(names = "--search", description = "Overrides each case's own: ${COMPLETION-CANDIDATES}.")
     private SearchOptions.Mode mode;
 
-    @Option(names = "--lie", description = "Makes the target break a promise: ${COMPLETION-CANDIDATES}.")
-    private Lie lie;
+    @Option(names = "--violation", description = "Makes the target break a promise: ${COMPLETION-CANDIDATES}.")
+    private PromiseViolation violation;
 
     @Option(names = "--max-failures", description = "Skips the remaining cases after this many failures.")
     private int maxFailures = 20;
@@ -99,8 +99,8 @@ public final class DifferentialRun implements Callable<Integer> {
         DifferentialCase differentialCase = generated
                 .withOpacity(Objects.requireNonNullElse(opacity, generated.opacity()))
                 .withMode(Objects.requireNonNullElse(mode, generated.options().mode()));
-        FutureTask<Summary> task =
-                new FutureTask<>(() -> lie == null ? differentialCase.checkCase() : differentialCase.checkLie(lie));
+        FutureTask<Summary> task = new FutureTask<>(
+                () -> violation == null ? differentialCase.checkCase() : differentialCase.checkViolation(violation));
         Thread thread = new Thread(task, "seed-" + seed);
         thread.start();
         Throwable failure;

@@ -38,7 +38,7 @@ public final class ProxyBenchmark {
             executor.execute(() -> acceptConnections(server, executor));
             InetSocketAddress direct = (InetSocketAddress) server.getLocalSocketAddress();
             ProxiedService service = new ProxiedService("a", true, false, List.of(), List.of());
-            InetSocketAddress proxy = proxies.listen(
+            InetSocketAddress proxy = proxies.startProxy(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                     new ProxyServer.Route(service, "a.0", direct));
             for (int repetition = 1; repetition <= REPETITION_COUNT; repetition++) {

@@ -49,7 +49,7 @@ public final class CapacityBenchmark implements Callable<Integer> {
                 WorkerFleet fleet = new WorkerFleet(clusterDirectory, workerCount, target -> () -> emulator)) {
             CampaignClient client = new CampaignClient(cluster.getClient());
             fleet.awaitWorkers(client);
-            long id = client.submit(Definitions.createDefinition(
+            long id = client.submitCampaign(Definitions.createDefinition(
                                     UUID.randomUUID().toString(),
                                     5,
                                     List.of(Request.EMPTY),
@@ -63,7 +63,7 @@ public final class CapacityBenchmark implements Callable<Integer> {
                     measureInterval(client, id, fleet);
                 }
             } finally {
-                client.cancel(id);
+                client.cancelCampaign(id);
             }
         }
         return 0;

@@ -51,7 +51,7 @@ public final class FailoverBenchmark implements Callable<Integer> {
         Path directory = Files.createTempDirectory("ldfi-failover");
         try (TestCluster cluster = new TestCluster(directory)) {
             long startMs = System.currentTimeMillis();
-            cluster.administer("up", "--workers", workerCount, "--slots", slotCount, "--timeout", "10m")
+            cluster.runClusterCommand("up", "--workers", workerCount, "--slots", slotCount, "--timeout", "10m")
                     .assertExitCode(0);
             System.out.printf("cluster up: %d ms%n", System.currentTimeMillis() - startMs);
             Path history = cluster.getDirectory().getHistoryFile(OBSERVER);
@@ -91,12 +91,12 @@ public final class FailoverBenchmark implements Callable<Integer> {
             throws IOException, InterruptedException {
         String leader = cluster.awaitLeader();
         long faultMs = System.currentTimeMillis();
-        cluster.signal(leader, isKill ? "KILL" : "STOP");
+        cluster.signalNode(leader, isKill ? "KILL" : "STOP");
         Thread.sleep(OBSERVATION_MS);
         long gapMs = findLongestGap(history, faultMs, System.currentTimeMillis());
         long repairMs = System.currentTimeMillis();
         if (!isKill) {
-            cluster.signal(leader, "CONT");
+            cluster.signalNode(leader, "CONT");
         }
         cluster.startAll();
         System.out.printf(

@@ -82,7 +82,7 @@ public final class FairShareBenchmark implements Callable<Integer> {
     }
 
     private void runTogether(CampaignClient client, Mesh mesh, CampaignSummary alone) {
-        long largeId = client.submit(Definitions.createDefinition(
+        long largeId = client.submitCampaign(Definitions.createDefinition(
                                 LARGE_PREFIX + UUID.randomUUID(),
                                 3,
                                 List.of(Request.EMPTY),
@@ -116,7 +116,7 @@ public final class FairShareBenchmark implements Callable<Integer> {
                     (double) elapsedMs.getMax() / alone.getElapsedMs(),
                     (double) large.getExperimentTimeMs() / large.getElapsedMs());
         } finally {
-            client.cancel(largeId);
+            client.cancelCampaign(largeId);
         }
     }
 
@@ -125,7 +125,7 @@ public final class FairShareBenchmark implements Callable<Integer> {
     }
 
     private long submitSmall(CampaignClient client, Mesh mesh) {
-        return client.submit(Definitions.createDefinition(
+        return client.submitCampaign(Definitions.createDefinition(
                                 UUID.randomUUID().toString(),
                                 maxFaults,
                                 mesh.requests(),

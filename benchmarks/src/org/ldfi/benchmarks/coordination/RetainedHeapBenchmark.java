@@ -49,7 +49,7 @@ public final class RetainedHeapBenchmark implements Callable<Integer> {
                                 "night-" + number, maxFaults, mesh.requests(), SearchOptions.Mode.GUARDED, slotCount)
                         .build();
                 CampaignSummary summary = FairShareBenchmark.awaitAnswer(
-                        client, client.submit(definition).getCampaignId());
+                        client, client.submitCampaign(definition).getCampaignId());
                 if (number == 1 || number % 10 == 0) {
                     // The worker releases the campaign just after the client has seen its end.
                     long heapBytes = Math.min(measureHeapBytes(), measureHeapBytes());

@@ -73,11 +73,11 @@ final class WorkerFleet implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<ReportReply> report(ReportRequest request) {
+        public CompletableFuture<ReportReply> reportResults(ReportRequest request) {
             long startNanos = System.nanoTime();
-            CompletableFuture<ReportReply> call = super.report(request);
+            CompletableFuture<ReportReply> call = super.reportResults(request);
             // A failed call counts with the time that it took, so that timeouts show in the percentiles.
-            Futures.observe(
+            Futures.observeOutcome(
                     call,
                     (reply, failure) ->
                             recordLatency((System.nanoTime() - startNanos) / 1000, request.getReportsCount()));

@@ -33,7 +33,7 @@ class DesignTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void everyDesignListsTheOraclesSets(long seed) throws Exception {
-        Mesh mesh = HostileMeshGenerator.generate(seed);
+        Mesh mesh = HostileMeshGenerator.generateMesh(seed);
         FaultFilter filter = FILTERS.get((int) (seed % FILTERS.size()));
         int maxFaults = seed % 3 == 0 ? 3 : 2;
         List<FaultSet> expected = new ExhaustiveSearch(

@@ -11,7 +11,7 @@ public interface ArchiveStore {
     /** Keeps everything on the heap. */
     ArchiveStore IN_MEMORY = data -> () -> data;
 
-    Blob store(ByteString data);
+    Blob storeBlob(ByteString data);
 
     /** Stored bytes. */
     @FunctionalInterface

@@ -59,19 +59,19 @@ public final class CampaignClient {
     }
 
     /** Submits a campaign, or returns the one that has its submission key. */
-    public SubmitReply submit(CampaignDefinition definition) {
+    public SubmitReply submitCampaign(CampaignDefinition definition) {
         SubmitRequest request =
                 SubmitRequest.newBuilder().setDefinition(definition).build();
-        return call(() -> service.submit(request));
+        return callWithRetries(() -> service.submitCampaign(request));
     }
 
-    /** As {@link #submit}, but an existing campaign gets these budgets, and continues if it ended without an answer. */
+    /** As {@link #submitCampaign}, but an existing campaign gets these budgets, and continues if it ended without an answer. */
     public SubmitReply submitOrResume(CampaignDefinition definition) {
         SubmitRequest request = SubmitRequest.newBuilder()
                 .setDefinition(definition)
                 .setResume(true)
                 .build();
-        return call(() -> service.submit(request));
+        return callWithRetries(() -> service.submitCampaign(request));
     }
 
     public CampaignStatus getStatus(long campaignId) {
@@ -84,7 +84,7 @@ public final class CampaignClient {
                 .setCampaignId(campaignId)
                 .setWaitMs(Math.min(wait.toMillis(), CALL_TIMEOUT_MS / 3))
                 .build();
-        return call(() -> service.getStatus(request));
+        return callWithRetries(() -> service.getStatus(request));
     }
 
     /** Waits until the campaign has ended, passing each status to {@code listener} at {@code interval}. */
@@ -109,26 +109,26 @@ public final class CampaignClient {
     }
 
     public CampaignDefinition getDefinition(long campaignId) {
-        return call(() -> service.getDefinition(
+        return callWithRetries(() -> service.getDefinition(
                 DefinitionRequest.newBuilder().setCampaignId(campaignId).build()));
     }
 
-    public CampaignStatus cancel(long campaignId) {
-        return call(() -> service.cancel(
+    public CampaignStatus cancelCampaign(long campaignId) {
+        return callWithRetries(() -> service.cancelCampaign(
                 CancelRequest.newBuilder().setCampaignId(campaignId).build()));
     }
 
     public List<CampaignSummary> listCampaigns() {
-        return call(() -> service.listCampaigns(ListRequest.getDefaultInstance()))
+        return callWithRetries(() -> service.listCampaigns(ListRequest.getDefaultInstance()))
                 .getCampaignsList();
     }
 
     public ClusterStatus getClusterStatus() {
-        return call(() -> service.getClusterStatus(ClusterStatusRequest.getDefaultInstance()));
+        return callWithRetries(() -> service.getClusterStatus(ClusterStatusRequest.getDefaultInstance()));
     }
 
     public ClusterStatus changeMembership(MembershipRequest request) {
-        return call(() -> service.changeMembership(request));
+        return callWithRetries(() -> service.changeMembership(request));
     }
 
     /** Passes each counted experiment to {@code consumer}, in the order of the log. */
@@ -167,7 +167,7 @@ public final class CampaignClient {
                 ExportRequest.newBuilder().setCampaignId(campaignId).setSection(section);
         ExportReply previous = null;
         while (previous == null || !previous.getLast()) {
-            ExportReply reply = call(() -> service.export(request.build()));
+            ExportReply reply = callWithRetries(() -> service.exportPage(request.build()));
             if (previous != null && reply.getRevision() != previous.getRevision()) {
                 throw new UnavailableException("campaign " + campaignId + " was resumed during its export");
             }
@@ -177,7 +177,7 @@ public final class CampaignClient {
         }
     }
 
-    private <T> T call(Supplier<CompletableFuture<T>> method) {
+    private <T> T callWithRetries(Supplier<CompletableFuture<T>> method) {
         // This future is the clock: it completes when the timeout has passed.
         CompletableFuture<Boolean> deadline =
                 new CompletableFuture<Boolean>().completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS);

@@ -24,18 +24,18 @@ import org.ldfi.campaign.proto.SubmitRequest;
  * campaign, and with {@link UnavailableException} for one that may be repeated.
  */
 public interface ClientService {
-    CompletableFuture<SubmitReply> submit(SubmitRequest request);
+    CompletableFuture<SubmitReply> submitCampaign(SubmitRequest request);
 
     CompletableFuture<CampaignStatus> getStatus(StatusRequest request);
 
     CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request);
 
     /** Ends a running campaign; one that has ended is unchanged. */
-    CompletableFuture<CampaignStatus> cancel(CancelRequest request);
+    CompletableFuture<CampaignStatus> cancelCampaign(CancelRequest request);
 
     CompletableFuture<ListReply> listCampaigns(ListRequest request);
 
-    CompletableFuture<ExportReply> export(ExportRequest request);
+    CompletableFuture<ExportReply> exportPage(ExportRequest request);
 
     CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatusRequest request);
 

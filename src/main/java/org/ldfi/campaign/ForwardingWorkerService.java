@@ -19,13 +19,13 @@ public abstract class ForwardingWorkerService implements WorkerService {
     }
 
     @Override
-    public CompletableFuture<PollReply> poll(PollRequest request) {
-        return delegate.poll(request);
+    public CompletableFuture<PollReply> pollLeader(PollRequest request) {
+        return delegate.pollLeader(request);
     }
 
     @Override
-    public CompletableFuture<ReportReply> report(ReportRequest request) {
-        return delegate.report(request);
+    public CompletableFuture<ReportReply> reportResults(ReportRequest request) {
+        return delegate.reportResults(request);
     }
 
     @Override
@@ -34,7 +34,7 @@ public abstract class ForwardingWorkerService implements WorkerService {
     }
 
     @Override
-    public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
-        return delegate.leave(request);
+    public CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request) {
+        return delegate.leaveCluster(request);
     }
 }

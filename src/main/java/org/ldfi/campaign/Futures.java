@@ -12,14 +12,15 @@ public final class Futures {
 
     /** Calls {@code observer} with the value or the unwrapped exception of {@code future}; the other is null. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    public static <T> void observe(CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> observer) {
+    public static <T> void observeOutcome(
+            CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> observer) {
         future.whenComplete(
                 (value, failure) -> observer.accept(value, failure == null ? null : unwrapFailure(failure)));
     }
 
     /** Completes {@code target} as {@code source} completes. */
-    public static <T> void forward(CompletableFuture<T> source, CompletableFuture<T> target) {
-        observe(source, (value, failure) -> {
+    public static <T> void forwardOutcome(CompletableFuture<T> source, CompletableFuture<T> target) {
+        observeOutcome(source, (value, failure) -> {
             if (failure == null) {
                 target.complete(value);
             } else {

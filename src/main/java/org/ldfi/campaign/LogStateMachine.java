@@ -14,7 +14,7 @@ public interface LogStateMachine {
      * @param term the term in which the entry was appended
      * @throws RuntimeException if the entry is corrupt or a local file cannot be written; the node must then stop
      */
-    void apply(long index, long term, ByteString entry);
+    void applyEntry(long index, long term, ByteString entry);
 
     /** Captures the state after the last applied entry. It is quick; the result can be written while entries apply. */
     Snapshot takeSnapshot();

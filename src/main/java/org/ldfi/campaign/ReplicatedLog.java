@@ -12,15 +12,15 @@ import org.ldfi.campaign.proto.Blocker;
  * UnavailableException}.
  */
 public interface ReplicatedLog {
-    /** The size of the largest entry that {@link #append} is given. */
+    /** The size of the largest entry that {@link #appendEntry} is given. */
     int MAX_ENTRY_BYTES = (1 << 20) + 1024;
 
     /**
      * Appends {@code entry}. The future completes after the entry is synced on a majority and {@link
-     * LogStateMachine#apply} has returned for it on this node. After a failure the entry may still be committed.
+     * LogStateMachine#applyEntry} has returned for it on this node. After a failure the entry may still be committed.
      * Entries are idempotent and concurrent appends may be committed in any order.
      */
-    CompletableFuture<Void> append(ByteString entry);
+    CompletableFuture<Void> appendEntry(ByteString entry);
 
     /**
      * Completes when this node's state machine holds every entry that was committed before the call, and a majority

@@ -22,13 +22,13 @@ public interface WorkerService {
     int MAX_MESSAGE_BYTES = 256 << 20;
 
     /** A long poll, answered within about a second. */
-    CompletableFuture<PollReply> poll(PollRequest request);
+    CompletableFuture<PollReply> pollLeader(PollRequest request);
 
     /** Completes only after the reports are committed. */
-    CompletableFuture<ReportReply> report(ReportRequest request);
+    CompletableFuture<ReportReply> reportResults(ReportRequest request);
 
     CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request);
 
     /** Removes a worker that is shutting down from the membership, so that nobody waits for its eviction. */
-    CompletableFuture<LeaveReply> leave(LeaveRequest request);
+    CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request);
 }

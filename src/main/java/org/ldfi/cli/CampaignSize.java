@@ -41,10 +41,10 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
     private static final double PACKED_EXPERIMENT_FACTOR = 8;
     private static final int BASE_ROUND_COUNT = 6;
 
-    static CampaignSize measure(TargetFactory factory, SearchOptions options) throws TargetException {
+    static CampaignSize measureSize(TargetFactory factory, SearchOptions options) throws TargetException {
         options.filter().kinds().forEach(factory::checkKind);
         try (Target target = factory.openTarget()) {
-            CampaignSize size = measure(
+            CampaignSize size = measureSize(
                     target, options, options.seeds().get(0), options.requests().get(0));
             return factory.usesRealTime() ? size.timeOneDrop(target) : size;
         }
@@ -68,7 +68,7 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
         try (Target target = factory.openTarget()) {
             for (long seed : options.seeds()) {
                 for (Request request : requests) {
-                    CampaignSize size = measure(target, options, seed, request);
+                    CampaignSize size = measureSize(target, options, seed, request);
                     if (!size.points().isEmpty() || size.judgement().cause() != null) {
                         return;
                     }
@@ -152,7 +152,7 @@ record CampaignSize(SearchOptions options, Evidence evidence, Judgement judgemen
                 : String.format(Locale.ROOT, "%.1e", count);
     }
 
-    private static CampaignSize measure(Target target, SearchOptions options, long seed, Request request)
+    private static CampaignSize measureSize(Target target, SearchOptions options, long seed, Request request)
             throws TargetException {
         Experiment experiment = new Experiment(seed, request, FaultSet.EMPTY);
         long startNs = System.nanoTime();

@@ -14,8 +14,8 @@ final class CancelCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        try (ClusterConnection cluster = clusterOption.connect()) {
-            StatusText.printStatus(cluster.getClient().cancel(campaignId), getOut());
+        try (ClusterConnection cluster = clusterOption.openConnection()) {
+            StatusText.printStatus(cluster.getClient().cancelCampaign(campaignId), getOut());
             return ExitCode.OK;
         }
     }

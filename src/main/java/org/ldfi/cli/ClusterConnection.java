@@ -61,7 +61,7 @@ final class ClusterConnection implements AutoCloseable {
         try (ProgressDisplay display = ProgressDisplay.create(err)) {
             while (true) {
                 try {
-                    return client.awaitEnd(campaignId, ProgressDisplay.UPDATE_INTERVAL, display::update);
+                    return client.awaitEnd(campaignId, ProgressDisplay.UPDATE_INTERVAL, display::showStatus);
                 } catch (UnavailableException e) {
                     if (cluster.getEpochChange().isDone()) {
                         throw e;

@@ -12,7 +12,7 @@ final class ClusterOption {
             description = "The directory with the cluster's connection file.")
     private Path directory;
 
-    ClusterConnection connect() {
+    ClusterConnection openConnection() {
         return new ClusterConnection(directory);
     }
 }

@@ -24,7 +24,7 @@ final class ExportCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        try (ClusterConnection cluster = clusterOption.connect()) {
+        try (ClusterConnection cluster = clusterOption.openConnection()) {
             CampaignClient client = cluster.getClient();
             CampaignStatus status = client.getStatus(campaignId);
             if (!CampaignClient.hasEnded(status)) {

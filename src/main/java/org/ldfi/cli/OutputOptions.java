@@ -34,14 +34,14 @@ final class OutputOptions {
 
     CampaignDirectoryWriter openWriter(CampaignManifest manifest) {
         Path outputPath = path == null ? chooseDefaultPath(manifest) : path;
-        reportOptions.validate(outputPath);
+        reportOptions.validateInputs(outputPath);
         return CampaignDirectoryWriter.open(outputPath, manifest);
     }
 
     /** Prints the summary of an exported campaign, writes its reports, and returns the exit code. */
     int publishResult(CampaignDirectory directory, PrintWriter out) {
         CampaignResult result = directory.readResult();
-        ResultSummary.print(result, directory.getPath(), out);
+        ResultSummary.printResult(result, directory.getPath(), out);
         Report report = reportOptions.writeReports(directory);
         ResultSummary.printField(
                 "report", directory.getPath().resolve(HtmlReport.FILE_NAME).toString(), out);

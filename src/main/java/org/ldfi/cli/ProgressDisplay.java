@@ -46,7 +46,7 @@ final class ProgressDisplay implements AutoCloseable {
         return new ProgressDisplay(err, Boolean.getBoolean("ldfi.terminal"));
     }
 
-    void update(CampaignStatus status) {
+    void showStatus(CampaignStatus status) {
         CampaignSummary summary = status.getSummary();
         recentSummaries.add(summary);
         while (summary.getElapsedMs() - recentSummaries.getFirst().getElapsedMs() > RATE_WINDOW_MS) {

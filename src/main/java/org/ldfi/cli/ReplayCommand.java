@@ -54,7 +54,7 @@ final class ReplayCommand extends Subcommand {
             getOut().println("Finding " + finding.id() + ": seed " + finding.seed() + ", request "
                     + StoreJson.MAPPER.writeValueAsString(finding.request()));
             getOut().println("Faults: " + Formats.sanitizeText(finding.faults().toString()));
-            ShowCommand.printReplayStory(directory, finding, trace, getOut());
+            ShowCommand.printReplayDiagnosis(directory, finding, trace, getOut());
             return reportComparison(finding, judgement);
         }
     }

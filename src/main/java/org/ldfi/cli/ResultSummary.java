@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.apache.commons.text.WordUtils;
+import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.story.CauseSentence;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultText;
 
@@ -23,7 +23,7 @@ final class ResultSummary {
 
     private ResultSummary() {}
 
-    static void print(CampaignResult result, Path directory, PrintWriter out) {
+    static void printResult(CampaignResult result, Path directory, PrintWriter out) {
         List<FindingRecord> findings = result.findings();
         findings.stream().limit(MAX_LISTED_FINDINGS).forEach(finding -> printFinding(finding, result, directory, out));
         if (findings.size() > MAX_LISTED_FINDINGS) {
@@ -39,7 +39,7 @@ final class ResultSummary {
 
     private static void printFinding(FindingRecord finding, CampaignResult result, Path directory, PrintWriter out) {
         out.println(finding.id() + "  "
-                + WordUtils.wrap(sanitizeText(CauseSentence.describe(finding)), VALUE_WIDTH, LINE_BREAK, false));
+                + WordUtils.wrap(sanitizeText(CauseSentence.describeCause(finding)), VALUE_WIDTH, LINE_BREAK, false));
         printLines(
                 "faults",
                 finding.faults().size() == 0

@@ -133,7 +133,7 @@ final class RunCommand extends Subcommand {
                     throw new InputException(
                             "the target cannot run: " + ProgressDisplay.describeBlocker(status.getStall()));
                 }
-                display.update(status);
+                display.showStatus(status);
             });
         }
     }

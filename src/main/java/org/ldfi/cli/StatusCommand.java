@@ -23,7 +23,7 @@ final class StatusCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        try (ClusterConnection cluster = clusterOption.connect()) {
+        try (ClusterConnection cluster = clusterOption.openConnection()) {
             if (campaignId == null) {
                 printList(cluster.getClient().listCampaigns());
             } else {

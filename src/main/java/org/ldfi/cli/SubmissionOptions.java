@@ -144,7 +144,7 @@ final class SubmissionOptions {
             if (!spec.runsCommands() && options.mode() == SearchOptions.Mode.GUARDED) {
                 return null;
             }
-            CampaignSize size = CampaignSize.measure(factory, options);
+            CampaignSize size = CampaignSize.measureSize(factory, options);
             if (size.isWholeRun()) {
                 err.println((size.evidence().structured()
                                 ? "The whole-run search"

@@ -42,7 +42,7 @@ final class SubmitCommand extends Subcommand {
         if (resumes && submissionKey == null) {
             throw new InputException("--resume needs the --key of the campaign to continue");
         }
-        try (ClusterConnection cluster = clusterOption.connect()) {
+        try (ClusterConnection cluster = clusterOption.openConnection()) {
             CampaignDefinition definition =
                     submissionOptions.createClusterDefinition(cluster, this::readWarmStart, getErr());
             if (submissionKey != null) {
@@ -51,7 +51,7 @@ final class SubmitCommand extends Subcommand {
             }
             SubmitReply reply = resumes
                     ? cluster.getClient().submitOrResume(definition)
-                    : cluster.getClient().submit(definition);
+                    : cluster.getClient().submitCampaign(definition);
             if (!reply.getCreated() && submissionKey != null) {
                 getErr().println("The key already names this campaign.");
             }

@@ -42,7 +42,7 @@ final class ValidateCommand extends Subcommand {
         try (TargetFactory factory = targetOptions.createFactory(spec)) {
             SearchOptions options = campaignOptions.toSearchOptions(
                     requestsOption.readRequests(factory.getRequests()), campaignOptions.getWorkerCount(factory));
-            CampaignSize size = CampaignSize.measure(factory, options);
+            CampaignSize size = CampaignSize.measureSize(factory, options);
             if (size.points().isEmpty()) {
                 CampaignSize.checkHasPoints(factory, options);
             }

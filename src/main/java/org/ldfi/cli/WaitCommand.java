@@ -16,7 +16,7 @@ final class WaitCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        try (ClusterConnection cluster = clusterOption.connect()) {
+        try (ClusterConnection cluster = clusterOption.openConnection()) {
             CampaignStatus status = cluster.awaitEnd(campaignId, getErr());
             StatusText.printStatus(status, getOut());
             CampaignSummary summary = status.getSummary();

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** File operations that survive a power loss. */
 public final class SyncedFiles {
-    /** Ends the name of the file that a crash during {@link #write} leaves. */
+    /** Ends the name of the file that a crash during {@link #writeFile} leaves. */
     public static final String TEMPORARY_SUFFIX = ".tmp";
 
     private static final int BUFFER_BYTES = 1 << 16;
@@ -26,27 +26,27 @@ public final class SyncedFiles {
     }
 
     /** Replaces {@code file} atomically. After a failure, the previous content remains. */
-    public static void write(Path file, ContentWriter writer) throws IOException {
+    public static void writeFile(Path file, ContentWriter writer) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
         try {
             try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile), BUFFER_BYTES)) {
                 writer.write(output);
             }
-            sync(temporaryFile);
-            move(temporaryFile, file);
+            syncFile(temporaryFile);
+            moveFile(temporaryFile, file);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
     }
 
     /** Renames {@code source} atomically and syncs the directory of {@code destination}. */
-    public static void move(Path source, Path destination) throws IOException {
+    public static void moveFile(Path source, Path destination) throws IOException {
         Files.move(source, destination, StandardCopyOption.ATOMIC_MOVE);
-        sync(Objects.requireNonNull(destination.toAbsolutePath().getParent()));
+        syncFile(Objects.requireNonNull(destination.toAbsolutePath().getParent()));
     }
 
     /** Syncs one file or directory. */
-    public static void sync(Path path) throws IOException {
+    public static void syncFile(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
@@ -56,7 +56,7 @@ public final class SyncedFiles {
     public static void syncTree(Path root) throws IOException {
         try (Stream<Path> paths = Files.walk(root)) {
             for (Path path : paths.toList()) {
-                sync(path);
+                syncFile(path);
             }
         }
     }

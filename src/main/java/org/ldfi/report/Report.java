@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.ServiceMap;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
-import org.ldfi.report.story.Story;
 
 /**
  * Everything that the HTML, Markdown and JUnit files say about one campaign.
@@ -39,7 +39,7 @@ public record Report(
             Comparison.@Nullable Change change,
             @Nullable Acceptance acceptance,
             boolean accepted,
-            Story story,
+            Diagnosis diagnosis,
             SortedMap<Integer, Long> setCountsBySize,
             List<FaultSet> sampleSets) {}
 

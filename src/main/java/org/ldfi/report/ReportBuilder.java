@@ -16,21 +16,21 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.Comparison.Change;
+import org.ldfi.report.diagnosis.CauseSentence;
+import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.CallGraph;
 import org.ldfi.report.map.ServiceMapBuilder;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.story.CauseSentence;
-import org.ldfi.report.story.Story;
 import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.FailingSet;
 
 /** Assembles a {@link Report} from an output directory, and stores there what it learns from traces. */
 public final class ReportBuilder {
     private static final int MAX_SAMPLE_SET_COUNT = 12;
-    private static final Story NO_STORY =
-            Story.withoutTrace("The report holds traces for its first findings only; replay prints this one's.");
+    private static final Diagnosis NO_DIAGNOSIS =
+            Diagnosis.withoutTrace("The report holds traces for its first findings only; replay prints this one's.");
 
     /** The minimal sets of one finding for its own seed and request. */
     private static final class SetSummary {
@@ -77,12 +77,12 @@ public final class ReportBuilder {
                         .thenComparingInt(finding -> finding.faults().size())
                         .thenComparingInt(finding -> -finding.affectedRequestCount()))
                 .toList();
-        StoryFile storyFile = StoryFileUpdater.update(directory, findings, source);
+        DiagnosisFile diagnosisFile = DiagnosisFileUpdater.updateFile(directory, findings, source);
 
         Map<String, SetSummary> summariesById = new LinkedHashMap<>();
         findings.forEach(finding -> summariesById.put(finding.id(), new SetSummary(finding)));
         ServiceMapBuilder mapBuilder = new ServiceMapBuilder(
-                new CallGraph(storyFile.calls()),
+                new CallGraph(diagnosisFile.calls()),
                 directory.readManifest().options().filter().toPredicate());
         directory.forEachFailingSet(set -> {
             mapBuilder.addFailingSet(set);
@@ -91,12 +91,12 @@ public final class ReportBuilder {
             }
         });
         List<Report.Entry> entries = summariesById.values().stream()
-                .map(summary -> createEntry(summary, storyFile))
+                .map(summary -> createEntry(summary, diagnosisFile))
                 .toList();
         for (Report.Entry entry : entries) {
             // The final check of a counter belongs to no service; the services that add to it hold the cause.
             String service = entry.finding().cause().service();
-            (service.isEmpty() ? entry.story().findCountingServices() : Set.of(service))
+            (service.isEmpty() ? entry.diagnosis().findCountingServices() : Set.of(service))
                     .forEach(origin ->
                             mapBuilder.addOrigin(origin, entry.finding().id()));
         }
@@ -110,16 +110,16 @@ public final class ReportBuilder {
                         .toList());
     }
 
-    private Report.Entry createEntry(SetSummary summary, StoryFile storyFile) {
+    private Report.Entry createEntry(SetSummary summary, DiagnosisFile diagnosisFile) {
         FindingRecord finding = summary.finding;
         return new Report.Entry(
                 finding,
                 CauseSentence.formatTitle(finding.cause()),
-                CauseSentence.describe(finding),
+                CauseSentence.describeCause(finding),
                 changesById.get(finding.id()),
                 acceptancesById.get(finding.id()),
                 isAccepted(finding),
-                storyFile.findStory(finding).orElse(NO_STORY),
+                diagnosisFile.findDiagnosis(finding).orElse(NO_DIAGNOSIS),
                 summary.countsBySize,
                 List.copyOf(summary.smallestSets));
     }

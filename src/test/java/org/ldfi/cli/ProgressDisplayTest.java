@@ -17,7 +17,7 @@ class ProgressDisplayTest {
     void plainDisplayPrintsOccasionalLinesWithTheTimeLeft() {
         try (ProgressDisplay display = new ProgressDisplay(new PrintWriter(output), false)) {
             IntStream.rangeClosed(0, 7)
-                    .forEach(second -> display.update(createStatus(second).build()));
+                    .forEach(second -> display.showStatus(createStatus(second).build()));
         }
 
         assertThat(output.toString().lines())
@@ -64,7 +64,7 @@ class ProgressDisplayTest {
     void terminalDisplayRedrawsOneLineAndErasesIt() {
         try (ProgressDisplay display = new ProgressDisplay(new PrintWriter(output), true)) {
             IntStream.range(0, 3)
-                    .forEach(second -> display.update(createStatus(second).build()));
+                    .forEach(second -> display.showStatus(createStatus(second).build()));
         }
 
         assertThat(output.toString())
@@ -80,8 +80,8 @@ class ProgressDisplayTest {
                         Blocker.newBuilder().setReason("worker\033 is silent").setRemedy("restart it"))
                 .build();
         try (ProgressDisplay display = new ProgressDisplay(new PrintWriter(output), false)) {
-            display.update(status);
-            display.update(status);
+            display.showStatus(status);
+            display.showStatus(status);
         }
 
         assertThat(output.toString().lines()).containsExactly("No verdict yet: worker  is silent; restart it");

@@ -57,7 +57,7 @@ class StoredCampaignTest {
     }
 
     @Test
-    void versionOneLineageAndStoriesStillExplain() {
+    void versionOneLineageAndDiagnosesStillExplain() {
         String findingId =
                 CampaignDirectory.open(STORED).readResult().findings().get(0).id();
 

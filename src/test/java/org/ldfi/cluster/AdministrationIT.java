@@ -31,27 +31,32 @@ class AdministrationIT {
         try (TestCluster source = new TestCluster(directory.resolve("source"))) {
             source.startAll("--coordinators", 1, "--workers", 0);
             keys = Submissions.submitAll(source, "before", 5);
-            source.administer("backup", backup).assertExitCode(0);
+            source.runClusterCommand("backup", backup).assertExitCode(0);
             Submissions.submitAll(source, "after", 1);
-            assertThat(source.administer("backup", backup).assertExitCode(2).err())
+            assertThat(source.runClusterCommand("backup", backup)
+                            .assertExitCode(2)
+                            .err())
                     .contains("exists");
-            assertThat(source.administer("restore", backup).assertExitCode(2).err())
+            assertThat(source.runClusterCommand("restore", backup)
+                            .assertExitCode(2)
+                            .err())
                     .contains("is running");
         }
         try (TestCluster restored = new TestCluster(directory.resolve("restored"))) {
-            restored.administer("init", "--workers", 0).assertExitCode(0);
+            restored.runClusterCommand("init", "--workers", 0).assertExitCode(0);
             byte[] content = Files.readAllBytes(backup);
             Path truncated = Files.write(directory.resolve("truncated"), Arrays.copyOf(content, content.length - 1));
             content[content.length / 2] ^= 1;
             Path flipped = Files.write(directory.resolve("flipped"), content);
             for (Path damaged : List.of(truncated, flipped)) {
-                assertThat(restored.administer("restore", damaged)
+                assertThat(restored.runClusterCommand("restore", damaged)
                                 .assertExitCode(2)
                                 .err())
                         .contains("damaged");
             }
 
-            restored.administer("restore", backup, "--name", "coordinator-1").assertExitCode(0);
+            restored.runClusterCommand("restore", backup, "--name", "coordinator-1")
+                    .assertExitCode(0);
             restored.startAll();
             assertThat(Submissions.listKeys(restored)).isEqualTo(keys);
         }
@@ -62,16 +67,16 @@ class AdministrationIT {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             cluster.startAll("--workers", 2);
             List<String> keys = Submissions.submitAll(cluster, "key", 3);
-            cluster.kill("coordinator-2");
+            cluster.killNodes("coordinator-2");
             String address = "127.0.0.1:" + Addresses.chooseLocal(1).get(0).port();
 
-            assertThat(cluster.administer("replace", "coordinator-2", "--host", address)
+            assertThat(cluster.runClusterCommand("replace", "coordinator-2", "--host", address)
                             .assertExitCode(0)
                             .out())
                     .contains("healthy", address);
             assertThat(Submissions.listKeys(cluster)).isEqualTo(keys);
 
-            cluster.administer("retire", "worker-1").assertExitCode(0);
+            cluster.runClusterCommand("retire", "worker-1").assertExitCode(0);
             await().atMost(TIMEOUT)
                     .until(() -> new PidFile(cluster.getDirectory(), "worker-1")
                             .findPid()
@@ -100,7 +105,7 @@ class AdministrationIT {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             cluster.startAll("--coordinators", 1, "--workers", 1);
             long workerPid = cluster.getPid("worker-0");
-            cluster.administer("backup", backup).assertExitCode(0);
+            cluster.runClusterCommand("backup", backup).assertExitCode(0);
             runLdfi(
                             "submit",
                             "examples/playback-small.yaml",
@@ -114,11 +119,11 @@ class AdministrationIT {
                 await().atMost(TIMEOUT)
                         .until(() -> client.getStatus(1).getSummary().getExperimentCount() > 0);
 
-                cluster.kill("coordinator-0");
-                cluster.administer("restore", backup).assertExitCode(0);
+                cluster.killNodes("coordinator-0");
+                cluster.runClusterCommand("restore", backup).assertExitCode(0);
                 cluster.startAll();
                 // This campaign gets the id of the one that the worker had loaded.
-                cluster.administer("register-target", "--name", "example", "examples/example.yaml")
+                cluster.runClusterCommand("register-target", "--name", "example", "examples/example.yaml")
                         .assertExitCode(0);
                 runLdfi("run", "--target", "example", "--cluster", cluster.getRoot(), "--output", output)
                         .assertExitCode(1);
@@ -136,7 +141,7 @@ class AdministrationIT {
     @Test
     void aClusterThatDoesNotFitTheMachineIsRefusedBeforeAnythingIsCreated() {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-            assertThat(cluster.administer("up", "--workers", 10_000)
+            assertThat(cluster.runClusterCommand("up", "--workers", 10_000)
                             .assertExitCode(2)
                             .err())
                     .contains("need at least");

@@ -34,7 +34,7 @@ class FailoverIT {
                     .strip();
             await().atMost(TIMEOUT).until(() -> listCountedResults(cluster).size() > 30);
 
-            cluster.kill(cluster.awaitLeader(), "worker-0", "worker-3");
+            cluster.killNodes(cluster.awaitLeader(), "worker-0", "worker-3");
             int countAtKill = listCountedResults(cluster).size();
             await().atMost(TIMEOUT).until(() -> listCountedResults(cluster).size() > countAtKill + 30);
             assertThat(cluster.getReport().state()).isEqualTo("degraded");

@@ -49,7 +49,7 @@ class RejoinIT {
         cluster.startAll();
         assertThat(Submissions.listKeys(cluster)).containsAll(earlyKeys).containsAll(lateKeys);
         // The two that had lost the writes now hold them by themselves.
-        cluster.kill(CURRENT);
+        cluster.killNodes(CURRENT);
         assertThat(Submissions.listKeys(cluster)).containsAll(earlyKeys).containsAll(lateKeys);
     }
 
@@ -58,10 +58,11 @@ class RejoinIT {
         loseWritesFromAllButOneDisk();
         cluster.awaitReport(RejoinIT::isWaitingForCurrent);
 
-        assertThat(cluster.administer("replace", OLD).assertExitCode(2).err()).contains("may hold the only copy");
-        assertThat(cluster.administer("recover").assertExitCode(2).out()).contains("What may be lost", CURRENT);
+        assertThat(cluster.runClusterCommand("replace", OLD).assertExitCode(2).err())
+                .contains("may hold the only copy");
+        assertThat(cluster.runClusterCommand("recover").assertExitCode(2).out()).contains("What may be lost", CURRENT);
         assertThat(isWaitingForCurrent(cluster.getReport())).isTrue();
-        cluster.administer("recover", "--accept-data-loss").assertExitCode(0);
+        cluster.runClusterCommand("recover", "--accept-data-loss").assertExitCode(0);
         Submissions.submitAll(cluster, "recovered", 1);
         assertThat(countReasons(cluster.getReport(), CURRENT + " does not answer"))
                 .isOne();
@@ -75,7 +76,7 @@ class RejoinIT {
     void oneEmptyDiskIsRefilledAndTwoWaitForTheOperator() throws IOException {
         String leader = cluster.awaitLeader();
         String follower = leader.equals(OLD) ? LAGGING : OLD;
-        cluster.kill(follower);
+        cluster.killNodes(follower);
         cluster.wipeDisk(follower);
         List<String> lateKeys = Submissions.submitAll(cluster, "late", 30);
         cluster.startAll();
@@ -83,7 +84,7 @@ class RejoinIT {
         String[] others = cluster.getDirectory().readConfig().listCoordinatorNames().stream()
                 .filter(name -> !name.equals(follower))
                 .toArray(String[]::new);
-        cluster.kill(others);
+        cluster.killNodes(others);
         for (String name : others) {
             cluster.wipeDisk(name);
             cluster.startNode("coordinator", name);
@@ -93,7 +94,7 @@ class RejoinIT {
             return report.term() == null && countReasons(report, "have lost their logs") == 2;
         });
 
-        cluster.administer("recover", "--accept-data-loss").assertExitCode(0);
+        cluster.runClusterCommand("recover", "--accept-data-loss").assertExitCode(0);
         cluster.awaitReport(ClusterReport::areCoordinatorsActive);
         assertThat(Submissions.listKeys(cluster)).containsAll(earlyKeys).containsAll(lateKeys);
     }
@@ -101,18 +102,18 @@ class RejoinIT {
     /** Leaves acknowledged writes on the stopped {@link #CURRENT} alone, starts the others, and returns the keys. */
     private List<String> loseWritesFromAllButOneDisk() throws IOException, InterruptedException {
         Path dataDirectory = cluster.getDirectory().getDataDirectory(OLD);
-        cluster.signal(OLD, "STOP");
+        cluster.signalNode(OLD, "STOP");
         TestCluster.copyTree(dataDirectory, directory.resolve("old"));
-        cluster.signal(OLD, "CONT");
+        cluster.signalNode(OLD, "CONT");
         cluster.awaitReport(report -> report.areCoordinatorsActive()
                 && report.nodes().stream()
                                 .map(ClusterReport.Node::commitIndex)
                                 .distinct()
                                 .count()
                         == 1);
-        cluster.kill(LAGGING);
+        cluster.killNodes(LAGGING);
         List<String> keys = Submissions.submitAll(cluster, "late", 100);
-        cluster.kill(CURRENT, OLD);
+        cluster.killNodes(CURRENT, OLD);
         cluster.wipeDisk(OLD);
         TestCluster.copyTree(directory.resolve("old"), dataDirectory);
         cluster.startNode("coordinator", OLD);

@@ -73,7 +73,7 @@ class SecurityIT {
     @Test
     void everyPortAnswersOnlyACertificateOfThisCluster() throws Exception {
         TestCluster other = new TestCluster(directory.resolve("other"));
-        other.administer("init").assertExitCode(0);
+        other.runClusterCommand("init").assertExitCode(0);
         KeyManager foreignKey =
                 other.getDirectory().loadCredentials(Role.COORDINATOR).getKeyManager();
 
@@ -101,7 +101,7 @@ class SecurityIT {
                 RemoteCluster worker = RemoteCluster.connect(cluster.getDirectory(), Role.WORKER)) {
             await().atMost(TIMEOUT).untilAsserted(() -> {
                 assertThatThrownBy(() -> client.getWorkerService()
-                                .poll(PollRequest.getDefaultInstance())
+                                .pollLeader(PollRequest.getDefaultInstance())
                                 .join())
                         .hasMessageContaining("a client certificate does not permit");
                 assertThatThrownBy(() -> worker.getClient()
@@ -113,7 +113,7 @@ class SecurityIT {
                             .changeMembership(MembershipRequest.getDefaultInstance())
                             .join())
                     .hasMessageContaining("does not permit");
-            assertThatThrownBy(() -> Backups.write(client.getChannels(), directory.resolve("backup")))
+            assertThatThrownBy(() -> Backups.writeBackup(client.getChannels(), directory.resolve("backup")))
                     .hasMessageContaining("does not permit");
         }
     }
@@ -126,7 +126,7 @@ class SecurityIT {
                 .setSpecification(
                         TargetSpec.Command.of("true", Duration.ofSeconds(1)).toJson());
         try (RemoteCluster remote = RemoteCluster.connect(cluster.getRoot())) {
-            assertThatThrownBy(() -> new CampaignClient(remote.getClient()).submit(definition.build()))
+            assertThatThrownBy(() -> new CampaignClient(remote.getClient()).submitCampaign(definition.build()))
                     .isInstanceOf(InputException.class)
                     .hasMessageContaining("register-target");
         }

@@ -18,8 +18,9 @@ class StoredSnapshotIT {
     void versionOneSnapshotExportsItsFinishedCampaignAndContinuesTheOthers(@TempDir Path directory) throws IOException {
         Path output = directory.resolve("output");
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-            cluster.administer("init", "--coordinators", 1, "--workers", 0).assertExitCode(ExitCode.OK);
-            cluster.administer("restore", RESOURCES.resolve("cluster/backup-v1.bin"))
+            cluster.runClusterCommand("init", "--coordinators", 1, "--workers", 0)
+                    .assertExitCode(ExitCode.OK);
+            cluster.runClusterCommand("restore", RESOURCES.resolve("cluster/backup-v1.bin"))
                     .assertExitCode(ExitCode.OK);
             cluster.startAll();
 

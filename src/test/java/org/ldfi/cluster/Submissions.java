@@ -22,7 +22,7 @@ final class Submissions {
             for (String key : keys) {
                 var definition =
                         Definitions.createDefinition(key, 1, List.of(Request.EMPTY), SearchOptions.Mode.GUARDED);
-                client.cancel(client.submit(definition.build()).getCampaignId());
+                client.cancelCampaign(client.submitCampaign(definition.build()).getCampaignId());
             }
         }
         return keys;

@@ -39,13 +39,13 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Runs {@code ldfi cluster SUBCOMMAND --dir DIR OPTIONS}. */
-    public CommandResult administer(String subcommand, Object... options) {
+    public CommandResult runClusterCommand(String subcommand, Object... options) {
         return runLdfi(Stream.concat(Stream.of("cluster", subcommand, "--dir", getRoot()), Stream.of(options))
                 .toArray());
     }
 
     public void startAll(Object... options) {
-        administer(
+        runClusterCommand(
                         "up",
                         Stream.concat(Stream.of("--timeout", TIMEOUT.toSeconds() + "s"), Stream.of(options))
                                 .toArray())
@@ -90,7 +90,7 @@ public final class TestCluster implements AutoCloseable {
 
     public ClusterReport getReport() {
         try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.CLIENT)) {
-            return ClusterInspector.inspect(directory, channels);
+            return ClusterInspector.inspectCluster(directory, channels);
         }
     }
 
@@ -110,7 +110,7 @@ public final class TestCluster implements AutoCloseable {
         return new PidFile(directory, name).findPid().orElseThrow();
     }
 
-    public void kill(String... names) {
+    public void killNodes(String... names) {
         List<ProcessHandle> processes = Stream.of(names)
                 .map(name -> ProcessHandle.of(getPid(name)).orElseThrow())
                 .toList();
@@ -119,7 +119,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     /** Sends a signal such as STOP or CONT. */
-    public void signal(String name, String signalName) throws IOException, InterruptedException {
+    public void signalNode(String name, String signalName) throws IOException, InterruptedException {
         Process kill = new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + getPid(name)).start();
         assertThat(kill.waitFor()).isZero();
     }
@@ -153,7 +153,7 @@ public final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         if (directory.hasConfig()) {
-            administer("down").assertExitCode(0);
+            runClusterCommand("down").assertExitCode(0);
         }
     }
 }

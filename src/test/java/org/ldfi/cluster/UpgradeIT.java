@@ -31,7 +31,8 @@ class UpgradeIT {
     @Test
     void aFinishedCampaignIsUnchangedAndARunningOneContinues() throws IOException, InterruptedException {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-            cluster.administer("init", "--coordinators", 3, "--workers", 1).assertExitCode(ExitCode.OK);
+            cluster.runClusterCommand("init", "--coordinators", 3, "--workers", 1)
+                    .assertExitCode(ExitCode.OK);
             ClusterConfig config = cluster.getDirectory().readConfig();
             List<String> coordinatorNames = config.listCoordinatorNames();
             cluster.useOtherSearchVersion();
@@ -47,7 +48,7 @@ class UpgradeIT {
                     .until(() -> listExperiments(cluster), counted -> counted.size() >= 5);
 
             // The killed coordinator writes no snapshot, so by itself it would not know the first campaign's verdict.
-            cluster.kill(coordinatorNames.get(0));
+            cluster.killNodes(coordinatorNames.get(0));
             await().atMost(TestCluster.TIMEOUT)
                     .until(() -> listExperiments(cluster).size() > acknowledged.size() + 2);
             Shutdown.stopAll(cluster.getDirectory());
@@ -60,7 +61,7 @@ class UpgradeIT {
                     assertThat(exported.resolve(name))
                             .hasSameBinaryContentAs(directory.resolve("before").resolve(name));
                 }
-                cluster.kill(cluster.awaitLeader());
+                cluster.killNodes(cluster.awaitLeader());
                 cluster.startAll();
             }
             Path continued = directory.resolve("continued");

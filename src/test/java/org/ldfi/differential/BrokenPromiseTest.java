@@ -23,15 +23,16 @@ class BrokenPromiseTest {
     private static final Mesh EXAMPLE = ExampleFiles.readMesh("example");
 
     @ParameterizedTest
-    @EnumSource(Lie.class)
-    void noVerdictRestsOnALieThatWasSeen(Lie lie) {
+    @EnumSource(PromiseViolation.class)
+    void noVerdictRestsOnAViolationThatWasSeen(PromiseViolation violation) {
         List<DifferentialCase.Summary> summaries = LongStream.range(
-                        0, lie == Lie.WRONG_GROUP ? RARE_LIE_CASE_COUNT : CASE_COUNT)
+                        0, violation == PromiseViolation.WRONG_GROUP ? RARE_LIE_CASE_COUNT : CASE_COUNT)
                 .parallel()
-                .mapToObj(seed -> DifferentialCase.generateCase(seed).checkAndDescribe(each -> each.checkLie(lie)))
+                .mapToObj(seed ->
+                        DifferentialCase.generateCase(seed).checkAndDescribe(each -> each.checkViolation(violation)))
                 .toList();
 
-        assertThat(summaries).as("cases in which the lie was seen").anyMatch(DifferentialCase.Summary::hasNotice);
+        assertThat(summaries).as("cases in which the violation was seen").anyMatch(DifferentialCase.Summary::hasNotice);
     }
 
     @ParameterizedTest

@@ -41,14 +41,14 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
             Mesh tree = FaultTreeGenerator.generateMesh(seed);
             return generateCase(seed, random, tree, random.nextInt(2, 5), List.of(FaultKind.CRASH));
         }
-        Mesh mesh = HostileMeshGenerator.generate(seed);
+        Mesh mesh = HostileMeshGenerator.generateMesh(seed);
         return generateCase(seed, random, mesh, pickMaxFaults(random, mesh), FaultKind.DEFAULTS);
     }
 
     /** The same with races in most of the meshes, and with all fault kinds or a random subset of them. */
     public static DifferentialCase generateExtendedCase(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        Mesh mesh = HostileMeshGenerator.generate(seed, random.nextBoolean() || seed % 3 == 0);
+        Mesh mesh = HostileMeshGenerator.generateMesh(seed, random.nextBoolean() || seed % 3 == 0);
         List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
         for (int count = random.nextInt(5); count > 0; count--) {
             kinds.remove(random.nextInt(kinds.size()));
@@ -139,11 +139,11 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
     }
 
     /**
-     * Runs the search on a target that tells {@code lie}. An unseen lie may give a wrong answer. The answer must never
+     * Runs the search on a target that has {@code violation}. An unseen violation may give a wrong answer. The answer must never
      * contradict a counted run, and must be the oracle's once the search has reported a broken promise.
      */
-    public Summary checkLie(Lie lie) {
-        Target target = lie.wrapTarget(new Emulator(mesh), seed);
+    public Summary checkViolation(PromiseViolation violation) {
+        Target target = violation.wrapTarget(new Emulator(mesh), seed);
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
         new SimulatedCampaign(search, () -> target, seed).runToEnd(unused -> {});
         assertThat(search.getStatus())

@@ -118,7 +118,7 @@ class InputFuzzTest {
     }
 
     private static String formatMesh(long meshSeed) {
-        return MeshFile.formatYaml(HostileMeshGenerator.generate(meshSeed, meshSeed % 2 == 0));
+        return MeshFile.formatYaml(HostileMeshGenerator.generateMesh(meshSeed, meshSeed % 2 == 0));
     }
 
     private record ReplacingTarget(Target delegate, Experiment replaced, Evidence replacement) implements Target {

@@ -56,7 +56,7 @@ class OutputDirectoryFuzzTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"result.json", "stories.json"})
+    @ValueSource(strings = {"result.json", "diagnoses.json"})
     void editedDocumentCausesNoInternalError(String name) throws Exception {
         checkFileMutations(name, 40, () -> {
             assertNoInternalError(runLdfi("fault-sets", output));
@@ -72,7 +72,7 @@ class OutputDirectoryFuzzTest {
     @CsvSource({
         "result.json, formula, '\"complete_up_to\": 2', '\"complete_up_to\": -1'",
         "result.json, report, '\"request_index\": 0', '\"request_index\": -1'",
-        "stories.json, report, '\"crash:', '\"crash'"
+        "diagnoses.json, report, '\"crash:', '\"crash'"
     })
     void valueOutOfRangeIsRefused(String name, String command, String original, String replacement) throws IOException {
         Path file = output.resolve(name);

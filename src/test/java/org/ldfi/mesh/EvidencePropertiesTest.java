@@ -27,7 +27,7 @@ class EvidencePropertiesTest {
 
     private static void checkSamples(int meshCount, int chainCount, Consumer<Sample> check) {
         LongStream.range(0, meshCount).parallel().forEach(seed -> {
-            Mesh mesh = HostileMeshGenerator.generate(seed, seed % 2 == 1);
+            Mesh mesh = HostileMeshGenerator.generateMesh(seed, seed % 2 == 1);
             Emulator emulator = new Emulator(mesh);
             SplittableRandom random = new SplittableRandom(seed);
             List<FaultKind> kinds = seed % 3 == 0 ? FaultKind.DEFAULTS : ALL_KINDS;

@@ -48,7 +48,7 @@ class ExhaustiveSearchTest {
     @Test
     void equalsRunningEverySubsetOfEveryInjectedFault() {
         for (long seed = 0; seed < 20; seed++) {
-            Mesh mesh = HostileMeshGenerator.generate(seed);
+            Mesh mesh = HostileMeshGenerator.generateMesh(seed);
             Emulator emulator = new Emulator(mesh);
             Set<Fault> injectedFaults = new HashSet<>();
             Target recorder = experiment -> {

@@ -66,7 +66,7 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     }
 
     @Override
-    public void apply(long index, long term, ByteString entry) {
+    public void applyEntry(long index, long term, ByteString entry) {
         LogEntry parsed = SolverCodec.parseMessage(LogEntry.parser(), entry);
         synchronized (lock) {
             List<Message> outcomes = state.applyEntry(index, term, parsed);
@@ -112,17 +112,17 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     }
 
     @Override
-    public CompletableFuture<PollReply> poll(PollRequest request) {
+    public CompletableFuture<PollReply> pollLeader(PollRequest request) {
         return callLeader(current -> current.acceptPoll(request));
     }
 
     @Override
-    public CompletableFuture<ReportReply> report(ReportRequest request) {
+    public CompletableFuture<ReportReply> reportResults(ReportRequest request) {
         return callLeader(current -> current.acceptReports(request));
     }
 
     @Override
-    public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
+    public CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request) {
         return callLeader(current -> current.acceptLeave(request));
     }
 
@@ -132,8 +132,8 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     }
 
     @Override
-    public CompletableFuture<SubmitReply> submit(SubmitRequest request) {
-        return callLeader(current -> current.submit(request));
+    public CompletableFuture<SubmitReply> submitCampaign(SubmitRequest request) {
+        return callLeader(current -> current.submitCampaign(request));
     }
 
     @Override
@@ -142,8 +142,8 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     }
 
     @Override
-    public CompletableFuture<CampaignStatus> cancel(CancelRequest request) {
-        return callLeader(current -> current.cancel(request));
+    public CompletableFuture<CampaignStatus> cancelCampaign(CancelRequest request) {
+        return callLeader(current -> current.cancelCampaign(request));
     }
 
     @Override
@@ -152,8 +152,8 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     }
 
     @Override
-    public CompletableFuture<ExportReply> export(ExportRequest request) {
-        return callLeader(current -> current.export(request));
+    public CompletableFuture<ExportReply> exportPage(ExportRequest request) {
+        return callLeader(current -> current.exportPage(request));
     }
 
     @Override
@@ -177,8 +177,8 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
                 }
                 pendingCalls.add(reply);
                 CompletableFuture<T> result = current.getStart().thenCompose(ignored -> call.apply(current));
-                Futures.forward(result, reply);
-                Futures.observe(result, (value, failure) -> removeCall(reply));
+                Futures.forwardOutcome(result, reply);
+                Futures.observeOutcome(result, (value, failure) -> removeCall(reply));
             }
         });
         return reply;

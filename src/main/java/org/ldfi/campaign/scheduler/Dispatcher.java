@@ -211,7 +211,7 @@ final class Dispatcher {
         List<AttemptFailure> failures = entry.queue.campaign.getFailedAttempts().getFailures(entry.task.id());
         return !hasFailed(session, failures)
                 || sessions.streamLiveSessions()
-                        .allMatch(other -> hasFailed(other, failures) || other.findTrouble(entry.queue) != null);
+                        .allMatch(other -> hasFailed(other, failures) || other.findTargetFailures(entry.queue) != null);
     }
 
     private static boolean hasFailed(Session session, List<AttemptFailure> failures) {

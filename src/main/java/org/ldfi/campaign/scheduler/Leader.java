@@ -101,12 +101,13 @@ final class Leader {
         return scheduler.acceptLeave(request.getWorker());
     }
 
-    CompletableFuture<SubmitReply> submit(SubmitRequest request) {
+    CompletableFuture<SubmitReply> submitCampaign(SubmitRequest request) {
         proposer.checkBacklog();
         Submissions.validateDefinition(request.getDefinition());
         Submission.Builder submission =
                 Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
-        return proposer.propose(Command.newBuilder().setSubmission(submission)).thenApply(SubmitReply.class::cast);
+        return proposer.proposeCommand(Command.newBuilder().setSubmission(submission))
+                .thenApply(SubmitReply.class::cast);
     }
 
     CompletableFuture<CampaignStatus> getStatus(StatusRequest request) {
@@ -129,11 +130,11 @@ final class Leader {
         return readState(() -> term.state.getCampaign(request.getCampaignId()).getDefinition());
     }
 
-    CompletableFuture<CampaignStatus> cancel(CancelRequest request) {
+    CompletableFuture<CampaignStatus> cancelCampaign(CancelRequest request) {
         StopProposal.Builder stop = StopProposal.newBuilder()
                 .setCampaignId(request.getCampaignId())
                 .setReason(StopReason.STOP_REASON_CANCELLED);
-        return proposer.propose(Command.newBuilder().setStop(stop))
+        return proposer.proposeCommand(Command.newBuilder().setStop(stop))
                 .thenApply(outcome -> buildStatus(request.getCampaignId()));
     }
 
@@ -145,7 +146,7 @@ final class Leader {
                 .build());
     }
 
-    CompletableFuture<ExportReply> export(ExportRequest request) {
+    CompletableFuture<ExportReply> exportPage(ExportRequest request) {
         return readState(() ->
                 term.state.getCampaign(request.getCampaignId()).readPage(request.getSection(), request.getOffset()));
     }
@@ -155,7 +156,7 @@ final class Leader {
     }
 
     CompletableFuture<ClusterStatus> changeMembership(MembershipRequest request) {
-        return proposer.propose(Command.newBuilder().setMembershipChange(request))
+        return proposer.proposeCommand(Command.newBuilder().setMembershipChange(request))
                 .thenApply(outcome -> {
                     scheduler.suspendWorker(session -> session.getWorkerId().equals(request.getRetireWorkerId()));
                     return scheduler.sessions.describeCluster();
@@ -174,7 +175,7 @@ final class Leader {
         LeaderStart.Builder start = LeaderStart.newBuilder()
                 .setInitialMinWorkers(Math.max(1, term.options.minWorkers()))
                 .setRetention(term.options.retention());
-        term.executeAfter(proposer.propose(Command.newBuilder().setLeaderStart(start)), failure -> {
+        term.executeAfter(proposer.proposeCommand(Command.newBuilder().setLeaderStart(start)), failure -> {
             if (failure == null) {
                 started.complete(null);
                 runTick();
@@ -194,7 +195,7 @@ final class Leader {
         if (!term.state.getRunningCampaigns().isEmpty()
                 && nowMs - Math.max(lastTimeEntryMs, term.state.getTimeMs()) >= TIME_ENTRY_INTERVAL_MS) {
             lastTimeEntryMs = nowMs;
-            term.executeAfter(proposer.propose(Command.newBuilder()), failure -> {});
+            term.executeAfter(proposer.proposeCommand(Command.newBuilder()), failure -> {});
         }
     }
 

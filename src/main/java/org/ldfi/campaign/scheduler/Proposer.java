@@ -50,7 +50,7 @@ final class Proposer {
     }
 
     /** Returns the command's outcome, which completes under the lock, when the committed command has been applied. */
-    CompletableFuture<Message> propose(Command.Builder command) {
+    CompletableFuture<Message> proposeCommand(Command.Builder command) {
         Proposal proposal = createProposal(command);
         queue.add(proposal);
         scheduleFlush();
@@ -116,7 +116,7 @@ final class Proposer {
         LogEntry.Builder entry = header.toBuilder();
         batch.forEach(proposal -> entry.addCommands(proposal.command()));
         CompletableFuture<?>[] appends = splitEntry(header, entry.build().toByteString()).stream()
-                .map(term.log::append)
+                .map(term.log::appendEntry)
                 .toArray(CompletableFuture<?>[]::new);
         // After a success the entry has been applied, so it is still pending only if the state machine ignored it.
         term.executeAfter(

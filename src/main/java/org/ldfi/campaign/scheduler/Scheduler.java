@@ -127,23 +127,25 @@ final class Scheduler {
         }
         Command.Builder command =
                 Command.newBuilder().setReports(request.toBuilder().clearPosition());
-        return proposer.propose(command).thenApply(ReportReply.class::cast).whenComplete((reply, failure) -> {
-            if (reply != null && session != null) {
-                trackTargetTrouble(session, request, reply);
-            }
-            for (TaskEntry entry : entries) {
-                entry.pendingReportCount--;
-                if (!entry.closed) {
-                    entry.queue.updateEntry(entry);
-                }
-            }
-        });
+        return proposer.proposeCommand(command)
+                .thenApply(ReportReply.class::cast)
+                .whenComplete((reply, failure) -> {
+                    if (reply != null && session != null) {
+                        trackTargetFailures(session, request, reply);
+                    }
+                    for (TaskEntry entry : entries) {
+                        entry.pendingReportCount--;
+                        if (!entry.closed) {
+                            entry.queue.updateEntry(entry);
+                        }
+                    }
+                });
     }
 
     CompletableFuture<LeaveReply> acceptLeave(WorkerIdentity worker) {
         Command.Builder command = Command.newBuilder()
                 .setWorkerChange(WorkerRecord.newBuilder().setWorker(worker).setState(WorkerState.WORKER_STATE_LEFT));
-        return proposer.propose(command).thenApply(outcome -> {
+        return proposer.proposeCommand(command).thenApply(outcome -> {
             suspendWorker(session -> session.identity.equals(worker));
             return LeaveReply.getDefaultInstance();
         });
@@ -199,11 +201,11 @@ final class Scheduler {
         status.setLeasedTaskCount(queue.leaseCount).addAllVerdictBlockers(gate.findBlockers(campaign));
         String stallMessage = null;
         for (Session session : sessions.streamLiveSessions().toList()) {
-            Session.TargetTrouble trouble = session.findTrouble(queue);
-            if (trouble == null || trouble.failureCount() < STALL_FAILURE_COUNT) {
+            Session.TargetFailures failures = session.findTargetFailures(queue);
+            if (failures == null || failures.failureCount() < STALL_FAILURE_COUNT) {
                 return;
             }
-            stallMessage = trouble.message();
+            stallMessage = failures.message();
         }
         if (stallMessage != null) {
             status.setStall(Blocker.newBuilder()
@@ -248,7 +250,7 @@ final class Scheduler {
         }
     }
 
-    private void trackTargetTrouble(Session session, ReportRequest request, ReportReply reply) {
+    private void trackTargetFailures(Session session, ReportRequest request, ReportReply reply) {
         for (int index = 0; index < request.getReportsCount(); index++) {
             TaskReport report = request.getReports(index);
             CampaignQueue queue = dispatcher.findQueue(report.getCampaignId());
@@ -259,12 +261,12 @@ final class Scheduler {
                 String actual = report.getResult().getRan().getJudgement().getTargetVersion();
                 String message = "the target reports version '" + actual + "', but the campaign is pinned to version '"
                         + queue.campaign.getTargetVersion() + "'";
-                session.recordTrouble(queue, message, term.getTimeMs());
+                session.recordTargetFailure(queue, message, term.getTimeMs());
             } else if (report.getFailure().getKind() == FailureKind.FAILURE_KIND_INFRASTRUCTURE) {
-                session.recordTrouble(queue, report.getFailure().getMessage(), term.getTimeMs());
+                session.recordTargetFailure(queue, report.getFailure().getMessage(), term.getTimeMs());
             } else if (report.getResult().hasRan()
                     || report.getFailure().getKind() == FailureKind.FAILURE_KIND_TARGET) {
-                session.clearTrouble(queue);
+                session.clearTargetFailures(queue);
             }
         }
     }

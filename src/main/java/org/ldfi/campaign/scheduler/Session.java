@@ -43,7 +43,7 @@ final class Session {
     List<TaskEntry> abandonedJobs = List.of();
 
     private final Map<LeaseKey, HeldLease> leases = new LinkedHashMap<>();
-    private final Map<CampaignQueue, TargetTrouble> troubles = new HashMap<>();
+    private final Map<CampaignQueue, TargetFailures> targetFailuresByQueue = new HashMap<>();
     private int slotLeaseCount;
     private long batchCostUs;
 
@@ -52,7 +52,7 @@ final class Session {
     record HeldLease(TaskEntry entry, long startMs, long costUs, boolean isBatched) {}
 
     /** Consecutive failures to start or reach a campaign's target. */
-    record TargetTrouble(int failureCount, long retryAtMs, String message) {}
+    record TargetFailures(int failureCount, long retryAtMs, String message) {}
 
     Session(WorkerIdentity identity) {
         this.identity = identity;
@@ -158,31 +158,31 @@ final class Session {
             }
         }
         releaseLeases(entry -> entry.queue.equals(queue));
-        clearTrouble(queue);
+        clearTargetFailures(queue);
     }
 
     @Nullable
-    TargetTrouble findTrouble(CampaignQueue queue) {
-        return troubles.get(queue);
+    TargetFailures findTargetFailures(CampaignQueue queue) {
+        return targetFailuresByQueue.get(queue);
     }
 
     boolean isBackingOff(CampaignQueue queue, long nowMs) {
-        TargetTrouble trouble = troubles.get(queue);
-        return trouble != null && nowMs < trouble.retryAtMs();
+        TargetFailures failures = targetFailuresByQueue.get(queue);
+        return failures != null && nowMs < failures.retryAtMs();
     }
 
     /** Counts one failure for each backoff period, however many tasks failed in it. */
-    void recordTrouble(CampaignQueue queue, String message, long nowMs) {
+    void recordTargetFailure(CampaignQueue queue, String message, long nowMs) {
         if (!isBackingOff(queue, nowMs)) {
-            TargetTrouble previous = troubles.get(queue);
+            TargetFailures previous = targetFailuresByQueue.get(queue);
             int count = previous == null ? 0 : previous.failureCount();
             long backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(count, 10));
-            troubles.put(queue, new TargetTrouble(count + 1, nowMs + backoffMs, message));
+            targetFailuresByQueue.put(queue, new TargetFailures(count + 1, nowMs + backoffMs, message));
         }
     }
 
-    void clearTrouble(CampaignQueue queue) {
-        troubles.remove(queue);
+    void clearTargetFailures(CampaignQueue queue) {
+        targetFailuresByQueue.remove(queue);
     }
 
     private void countLease(HeldLease lease, int delta) {

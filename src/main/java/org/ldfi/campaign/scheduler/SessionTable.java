@@ -200,7 +200,7 @@ final class SessionTable {
                         .setReason(StopReason.STOP_REASON_INTERNAL_ERROR)
                         .setMessage(lostCount + " workers died while running solver job " + job.task.id() + ", last "
                                 + session.getWorkerId() + "; they may need more memory");
-                term.executeAfter(proposer.propose(Command.newBuilder().setStop(stop)), failure -> {});
+                term.executeAfter(proposer.proposeCommand(Command.newBuilder().setStop(stop)), failure -> {});
             }
         }
     }
@@ -225,7 +225,8 @@ final class SessionTable {
         if (changingWorkerIds.add(worker.getWorkerId())) {
             Command.Builder command = Command.newBuilder()
                     .setWorkerChange(WorkerRecord.newBuilder().setWorker(worker).setState(state));
-            term.executeAfter(proposer.propose(command), failure -> changingWorkerIds.remove(worker.getWorkerId()));
+            term.executeAfter(
+                    proposer.proposeCommand(command), failure -> changingWorkerIds.remove(worker.getWorkerId()));
         }
     }
 }

@@ -57,7 +57,7 @@ final class Term {
 
     /** Calls {@code callback} with the exception of {@code future}, or with null after a success. */
     void executeAfter(CompletableFuture<?> future, Consumer<@Nullable Throwable> callback) {
-        Futures.observe(future, (value, failure) -> execute(() -> callback.accept(failure)));
+        Futures.observeOutcome(future, (value, failure) -> execute(() -> callback.accept(failure)));
     }
 
     void endTerm() {

@@ -23,7 +23,7 @@ final class BlobPool {
     }
 
     ArchiveStore.Blob storeBlob(ByteString data) {
-        return store.store(data);
+        return store.storeBlob(data);
     }
 
     /** Reads a chunk through a small cache, because a batch of late results looks up the same few many times. */

@@ -18,11 +18,9 @@ import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
-import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
-import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.DeterminismCheck;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchVersion;
@@ -30,9 +28,6 @@ import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
 import org.ldfi.solver.TaskResult;
-import org.ldfi.solver.proto.CountedExperimentMessage;
-import org.ldfi.solver.proto.JudgementMessage;
-import org.ldfi.solver.proto.TaskMessage;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 /**
@@ -157,10 +152,7 @@ public final class Campaign {
         if (result.getTaskId() < 0 || result.getTaskId() >= Integer.MAX_VALUE) {
             return Disposition.DISPOSITION_DISCARDED;
         }
-        JudgementMessage judgement = result.getRan().getJudgement();
-        if (judgement.hasTargetVersion()
-                && !summary.getTargetVersion().isEmpty()
-                && !summary.getTargetVersion().equals(judgement.getTargetVersion())) {
+        if (TaskReports.hasOtherTargetVersion(report, summary.getTargetVersion())) {
             return Disposition.DISPOSITION_WRONG_VERSION;
         }
         if (running == null) {
@@ -272,15 +264,7 @@ public final class Campaign {
 
     /** Replaces the budgets, and continues the campaign if it ended without an answer and can now make progress. */
     void resumeCampaign(CampaignDefinition definition, Step step) {
-        boolean canContinue = switch (summary.getStopReason()) {
-            case STOP_REASON_COMPLETE, STOP_REASON_NONDETERMINISTIC -> false;
-            case STOP_REASON_MAX_EXPERIMENTS ->
-                CampaignData.toLimit(definition.getMaxExperiments()) > record.getMaxExperiments();
-            case STOP_REASON_MAX_DURATION ->
-                CampaignData.toLimit(definition.getMaxDurationMs()) > summary.getElapsedMs();
-            default -> true;
-        };
-        if (!canContinue) {
+        if (!Verdicts.canResume(record, definition)) {
             return;
         }
         if (running == null) {
@@ -341,17 +325,12 @@ public final class Campaign {
         return new Running(definition, data.replaySearch(definition, record.getInheritedExperimentCount()));
     }
 
-    /** The other version may have numbered the campaigns differently, because it saw some of them end. */
-    private boolean isOwnReport(TaskReport report) {
-        return report.getSubmissionKeyHash() == getSubmissionKey().hashCode();
-    }
-
     private Disposition inheritResult(TaskReport report, Step step) {
-        if (!report.getResult().hasRan() || !isOwnReport(report)) {
+        if (!TaskReports.isRunOfCampaign(report, getSubmissionKey())) {
             return Disposition.DISPOSITION_DISCARDED;
         }
         Search search = getSearch();
-        if (search.inheritResult(decodeRun(report)) == Search.Effect.IGNORED) {
+        if (search.inheritResult(TaskReports.decodeRun(report)) == Search.Effect.IGNORED) {
             return Disposition.DISPOSITION_DUPLICATE;
         }
         data.addExperiments(search);
@@ -362,30 +341,9 @@ public final class Campaign {
         return Disposition.DISPOSITION_COUNTED;
     }
 
-    /** A report does not hold its round. The new search repeats inherited experiments in its first. */
-    private static CountedExperiment decodeRun(TaskReport report) {
-        TaskMessage.Run run = SolverCodec.parseMessage(TaskMessage.Run.parser(), report.getRun());
-        return SolverCodec.decodeCountedExperiment(CountedExperimentMessage.newBuilder()
-                .setExperiment(run.getExperiment())
-                .setPurpose(run.getPurpose())
-                .setJudgement(report.getResult().getRan().getJudgement())
-                .setRound(1)
-                .build());
-    }
-
     private void countResult(TaskReport report, Step step) {
-        TaskResultMessage result = report.getResult();
-        long elapsedUs = report.getElapsedUs();
         record.setLastResultIndex(step.index());
-        if (result.hasRan()) {
-            record.setExperimentTimeUs(record.getExperimentTimeUs() + elapsedUs);
-            if (summary.getTargetVersion().isEmpty()) {
-                summary.setTargetVersion(result.getRan().getJudgement().getTargetVersion());
-            }
-        } else {
-            record.setSolverTimeUs(record.getSolverTimeUs() + elapsedUs);
-            summary.setSolverJobCount(summary.getSolverJobCount() + 1);
-        }
+        TaskReports.addToTotals(report, record);
         trackCompleteSize(step);
     }
 
@@ -415,27 +373,16 @@ public final class Campaign {
         if (first.agreesWith(copy)) {
             return countDuplicate();
         }
-        if (summary.getStopReason() != StopReason.STOP_REASON_NONDETERMINISTIC) {
-            String message = DeterminismCheck.describeConflict(decodeRun(report).experiment(), first, copy);
-            if (summary.getVerdict() != Verdict.VERDICT_INCOMPLETE) {
-                summary.setRetractedVerdict(summary.getVerdict());
-            }
-            summary.setVerdict(Verdict.VERDICT_INCOMPLETE)
-                    .setStopReason(StopReason.STOP_REASON_NONDETERMINISTIC)
-                    .setStopMessage(message)
-                    .clearCompleteUpTo();
-            record.getStatusBuilder().addNotices(message);
-        }
+        Verdicts.retractVerdict(
+                record,
+                DeterminismCheck.describeConflict(TaskReports.decodeRun(report).experiment(), first, copy));
         return Disposition.DISPOSITION_CONFLICT;
     }
 
     private void endCampaign(StopReason reason, String message, Step step) {
         Search search = getSearch();
         fillStatus(record.getStatusBuilder(), search, step.timeMs());
-        Verdict answer = summary.getConfirmedFindingCount() > 0 ? Verdict.VERDICT_BUGS_FOUND : Verdict.VERDICT_NO_BUG;
-        summary.setVerdict(reason == StopReason.STOP_REASON_COMPLETE ? answer : Verdict.VERDICT_INCOMPLETE)
-                .setStopReason(reason)
-                .setStopMessage(message);
+        Verdicts.setVerdict(summary, reason, message);
         ProgressSampler.addSample(record, search, summary.getElapsedMs());
         data.archiveSections(search, record.getProgressList());
         record.clearProgress().setEndedAtMs(step.timeMs()).setEndCount(record.getEndCount() + 1);

@@ -20,7 +20,7 @@ final class Calls {
             Consumer<T> onReply,
             Consumer<Throwable> onFailure) {
         EventLoop.Timer timer = loop.schedule(timeoutMs, () -> call.cancel(false));
-        Futures.observe(
+        Futures.observeOutcome(
                 call,
                 (reply, failure) -> loop.execute(() -> {
                     timer.cancel();

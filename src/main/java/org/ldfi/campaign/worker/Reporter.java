@@ -111,7 +111,7 @@ final class Reporter {
     }
 
     private void sendRequest(ReportRequest request) {
-        CompletableFuture<ReportReply> call = service.report(request);
+        CompletableFuture<ReportReply> call = service.reportResults(request);
         long requestId = ++requestCount;
         inFlight.put(requestId, request);
         Calls.awaitReply(

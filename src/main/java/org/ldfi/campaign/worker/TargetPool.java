@@ -14,11 +14,11 @@ final class TargetPool {
     private final PinnedTarget pinnedTarget;
     private final Deque<Target> idleTargets = new ArrayDeque<>();
     private TargetProvider.@Nullable Factory factory;
-    private int borrowedCount;
+    private int acquiredCount;
     private boolean closed;
 
-    /** A target that one thread has borrowed. */
-    record Loan(Target target, boolean isFresh) {}
+    /** A target that one thread has acquired. */
+    record AcquiredTarget(Target target, boolean isFresh) {}
 
     TargetPool(TargetProvider provider, PinnedTarget pinnedTarget) {
         this.provider = provider;
@@ -36,43 +36,43 @@ final class TargetPool {
         return factory;
     }
 
-    Loan acquireTarget(boolean needsFresh) throws TargetException {
+    AcquiredTarget acquireTarget(boolean needsFresh) throws TargetException {
         TargetProvider.Factory loadedFactory;
         Target idleTarget;
         synchronized (this) {
             loadedFactory = loadFactory();
             idleTarget = idleTargets.pollLast();
-            borrowedCount++;
+            acquiredCount++;
         }
         if (idleTarget != null && !needsFresh) {
-            return new Loan(idleTarget, false);
+            return new AcquiredTarget(idleTarget, false);
         }
         try {
             if (idleTarget != null) {
                 // The new instance replaces this one, so that there are never more instances than slots.
                 idleTarget.close();
             }
-            return new Loan(loadedFactory.openTarget(), true);
+            return new AcquiredTarget(loadedFactory.openTarget(), true);
         } catch (TargetException | RuntimeException | Error exception) {
-            endLoan(null);
+            finishRelease(null);
             throw exception;
         }
     }
 
-    void releaseTarget(Loan loan, boolean isReusable) {
+    void releaseTarget(AcquiredTarget acquired, boolean isReusable) {
         try {
             if (!isReusable) {
-                loan.target().close();
+                acquired.target().close();
             }
         } finally {
-            endLoan(isReusable ? loan.target() : null);
+            finishRelease(isReusable ? acquired.target() : null);
         }
     }
 
-    /** Closes the targets, after the last borrowed one is returned. */
+    /** Closes the targets, after the last acquired one is released. */
     synchronized void close() {
         closed = true;
-        if (borrowedCount == 0) {
+        if (acquiredCount == 0) {
             while (!idleTargets.isEmpty()) {
                 idleTargets.remove().close();
             }
@@ -83,8 +83,8 @@ final class TargetPool {
         }
     }
 
-    private synchronized void endLoan(@Nullable Target reusableTarget) {
-        borrowedCount--;
+    private synchronized void finishRelease(@Nullable Target reusableTarget) {
+        acquiredCount--;
         if (reusableTarget != null) {
             idleTargets.add(reusableTarget);
         }

@@ -103,15 +103,15 @@ final class TaskRunner {
 
     private TaskReport.Builder runExperiment(SearchWorker search, Task.Run task, boolean needsFreshTarget) {
         long startMs = clock.getTimeMs();
-        TargetPool.Loan loan;
+        TargetPool.AcquiredTarget acquired;
         try {
-            loan = targets.acquireTarget(needsFreshTarget);
+            acquired = targets.acquireTarget(needsFreshTarget);
         } catch (TargetException | InputException exception) {
             return toFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
         }
         Evidence evidence = null;
         try {
-            evidence = loan.target().run(task.experiment());
+            evidence = acquired.target().run(task.experiment());
         } catch (LimitExceededException exception) {
             return toRunReport(task, search.discardOversizeRun(task, exception, clock.getTimeMs() - startMs));
         } catch (InputException exception) {
@@ -120,9 +120,9 @@ final class TaskRunner {
             FailureKind kind = exception.isInfrastructureFailure()
                     ? FailureKind.FAILURE_KIND_INFRASTRUCTURE
                     : FailureKind.FAILURE_KIND_TARGET;
-            return toFailure(kind, exception.getMessage(), loan.isFresh());
+            return toFailure(kind, exception.getMessage(), acquired.isFresh());
         } finally {
-            targets.releaseTarget(loan, evidence != null);
+            targets.releaseTarget(acquired, evidence != null);
         }
         long elapsedMs = Math.max(clock.getTimeMs() - startMs, getExperimentDelayMs());
         return toRunReport(task, search.reduceEvidence(task, evidence, elapsedMs));

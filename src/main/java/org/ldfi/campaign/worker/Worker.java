@@ -121,7 +121,8 @@ public final class Worker {
         if (!termination.isDone()) {
             Calls.awaitReply(
                     loop,
-                    service.leave(LeaveRequest.newBuilder().setWorker(identity).build()),
+                    service.leaveCluster(
+                            LeaveRequest.newBuilder().setWorker(identity).build()),
                     POLL_TIMEOUT_MS,
                     reply -> termination.complete(null),
                     failure -> loop.schedule(Calls.RETRY_DELAY_MS, this::sendLeave));
@@ -132,7 +133,7 @@ public final class Worker {
         if (stopping) {
             return;
         }
-        CompletableFuture<PollReply> call = service.poll(buildPoll());
+        CompletableFuture<PollReply> call = service.pollLeader(buildPoll());
         Calls.awaitReply(
                 loop, call, Calls.scaleTimeout(POLL_TIMEOUT_MS, pollTimeoutCount), this::onPollReply, failure -> {
                     if (pollFailureCount == WARNING_FAILURE_COUNT) {

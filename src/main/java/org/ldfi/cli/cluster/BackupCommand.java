@@ -19,7 +19,7 @@ final class BackupCommand extends DirectoryCommand {
     @Override
     int run(ClusterDirectory directory) throws IOException {
         try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.COORDINATOR)) {
-            Backups.write(channels, file);
+            Backups.writeBackup(channels, file);
         }
         getOut().println("Wrote " + file + " (" + Files.size(file) + " bytes).");
         return ExitCode.OK;

@@ -18,7 +18,7 @@ final class ClusterStatusCommand extends DirectoryCommand {
     @Override
     int run(ClusterDirectory directory) {
         try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.CLIENT)) {
-            ClusterReport report = ClusterInspector.inspect(directory, channels);
+            ClusterReport report = ClusterInspector.inspectCluster(directory, channels);
             if (isJson) {
                 getOut().println(ConfigFiles.formatJson(report));
             } else {

@@ -35,7 +35,7 @@ final class LaunchOptions {
 
     /** Throws an {@code InputException} if the nodes do not fit this machine. */
     static JvmSizing fitMachine(ClusterConfig config) {
-        return JvmSizing.fit(
+        return JvmSizing.fitNodes(
                 JvmSizing.getMachineMemoryMib(),
                 Launcher.listLocalCoordinators(config).size(),
                 config.workerCount(),

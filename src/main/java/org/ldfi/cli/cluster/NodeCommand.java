@@ -48,7 +48,7 @@ abstract class NodeCommand extends DirectoryCommand {
         configureLogging();
         CountDownLatch stop = new CountDownLatch(1);
         CountDownLatch stopped = new CountDownLatch(1);
-        try (Closeable unused = new PidFile(directory, name).acquire()) {
+        try (Closeable unused = new PidFile(directory, name).acquireLock()) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndAwait(stop, stopped)));
             runNode(directory, name, dataDirectory == null ? directory.getDataDirectory(name) : dataDirectory, stop);
         } finally {

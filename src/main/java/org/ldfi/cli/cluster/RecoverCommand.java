@@ -22,12 +22,12 @@ final class RecoverCommand extends DirectoryCommand {
     @Override
     int run(ClusterDirectory directory) throws InterruptedException {
         try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.COORDINATOR)) {
-            Recovery recovery = Recovery.plan(directory.readConfig(), channels);
+            Recovery recovery = Recovery.planRecovery(directory.readConfig(), channels);
             getOut().println(recovery.describeLoss());
             if (!isLossAccepted) {
                 throw new InputException("nothing was changed; add --accept-data-loss to recover");
             }
-            recovery.execute(channels, ELECTION_TIMEOUT);
+            recovery.startEpoch(channels, ELECTION_TIMEOUT);
         }
         getOut().println("Recovered. A missing coordinator rejoins when it starts; verdicts wait for it.");
         return ExitCode.OK;

@@ -24,7 +24,7 @@ final class RegisterTargetCommand extends DirectoryCommand {
         target.checkForCluster();
         TargetSpec spec = target.readSpec();
         spec.createFactory().close();
-        new TargetRegistry(directory).register(name, spec);
+        new TargetRegistry(directory).registerTarget(name, spec);
         getOut().println("Registered " + name + ": " + spec.describeSource());
         return ExitCode.OK;
     }

@@ -50,7 +50,7 @@ final class ReplaceCommand extends DirectoryCommand {
             return ExitCode.OK;
         }
         // Every node reads the addresses when it starts.
-        Shutdown.stop(directory, nodeName -> isMoved || nodeName.equals(name));
+        Shutdown.stopNodes(directory, nodeName -> isMoved || nodeName.equals(name));
         try (LogStore store = new LogStore(directory.getDataDirectory(name), config)) {
             store.archiveLog();
         }

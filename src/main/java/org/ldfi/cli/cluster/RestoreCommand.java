@@ -30,7 +30,7 @@ final class RestoreCommand extends DirectoryCommand {
         String coordinatorName = (name == null ? config.coordinators().get(0) : config.getCoordinator(name)).name();
         Path destination = dataDirectory == null ? directory.getDataDirectory(coordinatorName) : dataDirectory;
         try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.COORDINATOR)) {
-            Backups.restore(channels, config, file, destination);
+            Backups.restoreBackup(channels, config, file, destination);
         }
         getOut().printf(
                         "Restored into %s. Start every coordinator; the others copy it.%nWhat was acknowledged after the backup"

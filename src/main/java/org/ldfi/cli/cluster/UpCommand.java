@@ -49,7 +49,7 @@ final class UpCommand extends DirectoryCommand {
             if (config.workerSlots() == previous.workerSlots()) {
                 changedNames.removeAll(config.listWorkerNames());
             }
-            Shutdown.stop(directory, changedNames::contains);
+            Shutdown.stopNodes(directory, changedNames::contains);
         }
         if (!size.hasMinWorkers() && config.minWorkers() == previous.minWorkers()) {
             return launch.startAndAwait(directory, config, getOut(), getErr());

@@ -51,8 +51,8 @@ final class GenerateCommand extends Subcommand {
     @Override
     public Integer call() {
         Mesh mesh = isHostile
-                ? HostileMeshGenerator.generate(seed, hasRaces)
-                : RealisticMeshGenerator.generate(
+                ? HostileMeshGenerator.generateMesh(seed, hasRaces)
+                : RealisticMeshGenerator.generateMesh(
                         seed, shape.createOptions(serviceCount, pointCount, requestCount, defectCount));
         getOut().print(MeshFile.formatYaml(mesh));
         return ExitCode.OK;

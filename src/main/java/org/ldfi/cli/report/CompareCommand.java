@@ -8,11 +8,11 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.report.compare.CampaignComparer;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.store.StoreJson;
-import org.ldfi.report.story.CauseSentence;
 import org.ldfi.report.text.ResultText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,7 +41,7 @@ public final class CompareCommand extends Subcommand {
         CampaignDirectory baseline = CampaignDirectory.open(oldPath);
         CampaignDirectory current = CampaignDirectory.open(newPath);
         Comparison comparison = DirectoryTraces.useSource(
-                current, false, source -> CampaignComparer.compare(baseline, current, source));
+                current, false, source -> CampaignComparer.compareCampaigns(baseline, current, source));
         CampaignResult result = current.readResult();
         if (isJson) {
             getOut().println(StoreJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(comparison));

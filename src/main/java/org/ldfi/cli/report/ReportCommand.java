@@ -38,7 +38,7 @@ public final class ReportCommand extends Subcommand {
     @Override
     public Integer call() {
         CampaignDirectory directory = CampaignDirectory.open(path);
-        reportOptions.validate(path);
+        reportOptions.validateInputs(path);
         TargetSpec spec = targetOptions.findSpec();
         if (spec != null && !directory.readManifest().targetSpec().isEmpty()) {
             throw new InputException(path + ": the directory pins its own target, so this command takes no other");

@@ -53,7 +53,7 @@ public final class ReportOptions {
     private @Nullable TargetSpec attachedMesh;
 
     /** Reads both inputs, so that a mistake in them is reported before a campaign starts. */
-    public void validate(Path outputPath) {
+    public void validateInputs(Path outputPath) {
         readAcceptances();
         if (baselinePath != null) {
             CampaignDirectory baseline = CampaignDirectory.open(baselinePath);
@@ -130,7 +130,7 @@ public final class ReportOptions {
 
     private Report buildReport(CampaignDirectory directory, TraceSource source) {
         if (baselinePath != null) {
-            CampaignComparer.compare(CampaignDirectory.open(baselinePath), directory, source)
+            CampaignComparer.compareCampaigns(CampaignDirectory.open(baselinePath), directory, source)
                     .write(directory);
         }
         return new ReportBuilder(

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.Objects;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Subcommand;
-import org.ldfi.report.StoryFile;
+import org.ldfi.report.DiagnosisFile;
+import org.ldfi.report.diagnosis.CauseSentence;
+import org.ldfi.report.diagnosis.Diagnoses;
+import org.ldfi.report.diagnosis.Diagnosis;
+import org.ldfi.report.diagnosis.DiagnosisTree;
 import org.ldfi.report.format.FindingText;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.story.CauseSentence;
-import org.ldfi.report.story.Stories;
-import org.ldfi.report.story.Story;
-import org.ldfi.report.story.StoryTree;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.trace.Trace;
 import picocli.CommandLine.Command;
@@ -35,34 +35,34 @@ public final class ShowCommand extends Subcommand {
         CampaignDirectory directory = CampaignDirectory.open(path);
         FindingRecord finding = directory.readFinding(findingId);
         getOut().println(finding.id() + "  " + Formats.sanitizeText(CauseSentence.formatTitle(finding.cause())) + "\n");
-        FindingText.renderLines(finding, readStory(directory, finding)).forEach(getOut()::println);
+        FindingText.renderLines(finding, readDiagnosis(directory, finding)).forEach(getOut()::println);
         getOut().println("\nReplay: " + Formats.getProgramName() + " replay " + Formats.quotePath(path) + " "
                 + finding.id());
         return ExitCode.OK;
     }
 
-    /** Prints the story of a finding if {@code trace}, which a replay has just given, has the finding's evidence. */
-    public static void printReplayStory(
+    /** Prints the diagnosis of a finding if {@code trace}, which a replay has just given, has the finding's evidence. */
+    public static void printReplayDiagnosis(
             CampaignDirectory directory, FindingRecord finding, Trace trace, PrintWriter out) {
-        if (!Stories.isRunOf(finding, trace)) {
+        if (!Diagnoses.isRunOf(finding, trace)) {
             return;
         }
-        Story story = readStory(directory, finding);
-        if (story.root() == null) {
-            story = Stories.build(finding, trace, null);
+        Diagnosis diagnosis = readDiagnosis(directory, finding);
+        if (diagnosis.root() == null) {
+            diagnosis = Diagnoses.build(finding, trace, null);
         }
-        out.println("\n" + Formats.sanitizeText(CauseSentence.describe(finding)) + "\n");
-        StoryTree.renderLines(story).forEach(line -> out.println(Formats.sanitizeText(line)));
+        out.println("\n" + Formats.sanitizeText(CauseSentence.describeCause(finding)) + "\n");
+        DiagnosisTree.renderLines(diagnosis).forEach(line -> out.println(Formats.sanitizeText(line)));
         out.println();
     }
 
-    private static Story readStory(CampaignDirectory directory, FindingRecord finding) {
-        return StoryFile.read(directory)
-                .findStory(finding)
+    private static Diagnosis readDiagnosis(CampaignDirectory directory, FindingRecord finding) {
+        return DiagnosisFile.read(directory)
+                .findDiagnosis(finding)
                 .orElseGet(() -> Objects.requireNonNull(DirectoryTraces.useSource(
                                 directory,
                                 false,
-                                source -> Stories.collect(List.of(finding), List.of(), source, trace -> {}))
+                                source -> Diagnoses.collectDiagnoses(List.of(finding), List.of(), source, trace -> {}))
                         .get(finding.id())));
     }
 }

@@ -46,7 +46,7 @@ public final class CoordinatorChannels implements AutoCloseable {
         ManagedChannel channel = getChannel(name);
         // gRPC's own backoff between connection attempts grows to two minutes.
         channel.resetConnectBackoff();
-        return Rpc.call(channel, DiscoveryGrpc.getGetNodeStateMethod(), request, timeout)
+        return Rpc.startCall(channel, DiscoveryGrpc.getGetNodeStateMethod(), request, timeout)
                 .thenApply(state -> {
                     if (!state.getName().equals(name)) {
                         throw new UnavailableException("the address of " + name + " reaches " + state.getName());

@@ -60,27 +60,28 @@ final class LeaderChannel implements AutoCloseable {
         return epochChange;
     }
 
-    <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
+    <Q, R> CompletableFuture<R> callLeader(MethodDescriptor<Q, R> method, Q request) {
         CompletableFuture<R> reply = new CompletableFuture<>();
-        Futures.observe(findLeader(), (found, failure) -> {
+        Futures.observeOutcome(findLeader(), (found, failure) -> {
             if (epochChange.isDone()) {
                 reply.completeExceptionally(new InputException("the cluster was recovered or restored, so campaign ids"
                         + " may have changed; list the campaigns or submit again"));
             } else if (failure != null) {
                 reply.completeExceptionally(new UnavailableException(describeMissingLeader()));
             } else if (!reply.isDone()) {
-                send(found, method, request, reply);
+                sendCall(found, method, request, reply);
             }
         });
         return reply;
     }
 
     @SuppressWarnings("CollectionUndefinedEquality") // Futures are meant to be compared by reference.
-    private static <Q, R> void send(Leader to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
+    private static <Q, R> void sendCall(
+            Leader to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
         to.pendingReplies().add(reply);
-        CompletableFuture<R> call = Rpc.call(to.channel(), method, request, CALL_TIMEOUT);
-        Futures.forward(call, reply);
-        Futures.observe(reply, (value, failure) -> {
+        CompletableFuture<R> call = Rpc.startCall(to.channel(), method, request, CALL_TIMEOUT);
+        Futures.forwardOutcome(call, reply);
+        Futures.observeOutcome(reply, (value, failure) -> {
             to.pendingReplies().remove(reply);
             if (failure != null) {
                 call.cancel(false);

@@ -21,42 +21,42 @@ import org.ldfi.cluster.proto.CampaignsGrpc;
 /** The leader's {@link ClientService}, over gRPC. */
 record RemoteClientService(LeaderChannel channel) implements ClientService {
     @Override
-    public CompletableFuture<SubmitReply> submit(SubmitRequest request) {
-        return channel.call(CampaignsGrpc.getSubmitMethod(), request);
+    public CompletableFuture<SubmitReply> submitCampaign(SubmitRequest request) {
+        return channel.callLeader(CampaignsGrpc.getSubmitMethod(), request);
     }
 
     @Override
     public CompletableFuture<CampaignStatus> getStatus(StatusRequest request) {
-        return channel.call(CampaignsGrpc.getGetStatusMethod(), request);
+        return channel.callLeader(CampaignsGrpc.getGetStatusMethod(), request);
     }
 
     @Override
     public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-        return channel.call(CampaignsGrpc.getGetDefinitionMethod(), request);
+        return channel.callLeader(CampaignsGrpc.getGetDefinitionMethod(), request);
     }
 
     @Override
-    public CompletableFuture<CampaignStatus> cancel(CancelRequest request) {
-        return channel.call(CampaignsGrpc.getCancelMethod(), request);
+    public CompletableFuture<CampaignStatus> cancelCampaign(CancelRequest request) {
+        return channel.callLeader(CampaignsGrpc.getCancelMethod(), request);
     }
 
     @Override
     public CompletableFuture<ListReply> listCampaigns(ListRequest request) {
-        return channel.call(CampaignsGrpc.getListCampaignsMethod(), request);
+        return channel.callLeader(CampaignsGrpc.getListCampaignsMethod(), request);
     }
 
     @Override
-    public CompletableFuture<ExportReply> export(ExportRequest request) {
-        return channel.call(CampaignsGrpc.getExportMethod(), request);
+    public CompletableFuture<ExportReply> exportPage(ExportRequest request) {
+        return channel.callLeader(CampaignsGrpc.getExportMethod(), request);
     }
 
     @Override
     public CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatusRequest request) {
-        return channel.call(CampaignsGrpc.getGetClusterStatusMethod(), request);
+        return channel.callLeader(CampaignsGrpc.getGetClusterStatusMethod(), request);
     }
 
     @Override
     public CompletableFuture<ClusterStatus> changeMembership(MembershipRequest request) {
-        return channel.call(CampaignsGrpc.getChangeMembershipMethod(), request);
+        return channel.callLeader(CampaignsGrpc.getChangeMembershipMethod(), request);
     }
 }

@@ -15,22 +15,22 @@ import org.ldfi.cluster.proto.WorkGrpc;
 /** The leader's {@link WorkerService}, over gRPC. */
 record RemoteWorkerService(LeaderChannel channel) implements WorkerService {
     @Override
-    public CompletableFuture<PollReply> poll(PollRequest request) {
-        return channel.call(WorkGrpc.getPollMethod(), request);
+    public CompletableFuture<PollReply> pollLeader(PollRequest request) {
+        return channel.callLeader(WorkGrpc.getPollMethod(), request);
     }
 
     @Override
-    public CompletableFuture<ReportReply> report(ReportRequest request) {
-        return channel.call(WorkGrpc.getReportMethod(), request);
+    public CompletableFuture<ReportReply> reportResults(ReportRequest request) {
+        return channel.callLeader(WorkGrpc.getReportMethod(), request);
     }
 
     @Override
     public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-        return channel.call(WorkGrpc.getGetDefinitionMethod(), request);
+        return channel.callLeader(WorkGrpc.getGetDefinitionMethod(), request);
     }
 
     @Override
-    public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
-        return channel.call(WorkGrpc.getLeaveMethod(), request);
+    public CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request) {
+        return channel.callLeader(WorkGrpc.getLeaveMethod(), request);
     }
 }

@@ -45,7 +45,7 @@ public final class ConfigFiles {
 
     public static void write(Path file, Object value) throws IOException {
         byte[] content = (formatJson(value) + "\n").getBytes(StandardCharsets.UTF_8);
-        SyncedFiles.write(file, output -> output.write(content));
+        SyncedFiles.writeFile(file, output -> output.write(content));
     }
 
     public static String formatJson(Object value) {

@@ -39,7 +39,7 @@ public record PidFile(ClusterDirectory directory, String nodeName) {
     }
 
     /** Records this process as the node, until the result is closed. A read-only cluster directory has no pid files. */
-    public Closeable acquire() throws IOException {
+    public Closeable acquireLock() throws IOException {
         if (!Files.isWritable(directory.root())) {
             return () -> {};
         }

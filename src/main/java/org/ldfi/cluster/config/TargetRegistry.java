@@ -21,7 +21,7 @@ public record TargetRegistry(ClusterDirectory directory) {
         }
     }
 
-    public void register(String name, TargetSpec spec) throws IOException {
+    public void registerTarget(String name, TargetSpec spec) throws IOException {
         Path file = getFile(name);
         Files.createDirectories(directory.getTargetsDirectory());
         ConfigFiles.write(

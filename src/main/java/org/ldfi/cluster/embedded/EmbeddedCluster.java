@@ -62,8 +62,8 @@ public final class EmbeddedCluster implements AutoCloseable {
                     log.recordFailure(new IllegalStateException(Futures.describeFailure(failure), failure));
                 }
             };
-            Futures.observe(loop.getFailure(), (failure, ignored) -> stopLog.accept(failure));
-            Futures.observe(worker.getTermination(), (ignored, failure) -> stopLog.accept(failure));
+            Futures.observeOutcome(loop.getFailure(), (failure, ignored) -> stopLog.accept(failure));
+            Futures.observeOutcome(worker.getTermination(), (ignored, failure) -> stopLog.accept(failure));
             return new EmbeddedCluster(resources, coordinator);
         } catch (IOException exception) {
             closeResources(resources);

@@ -34,7 +34,7 @@ public final class FileArchiveStore implements ArchiveStore {
     }
 
     @Override
-    public Blob store(ByteString data) {
+    public Blob storeBlob(ByteString data) {
         Path path = directory.resolve(blobCount.incrementAndGet() + SUFFIX);
         try (OutputStream output = Files.newOutputStream(path)) {
             data.writeTo(output);

@@ -52,7 +52,7 @@ final class LocalLog implements ReplicatedLog, Closeable {
     }
 
     @Override
-    public synchronized CompletableFuture<Void> append(ByteString entry) {
+    public synchronized CompletableFuture<Void> appendEntry(ByteString entry) {
         if (failure != null) {
             return CompletableFuture.failedFuture(failure);
         }
@@ -98,7 +98,7 @@ final class LocalLog implements ReplicatedLog, Closeable {
                 .build();
         RuntimeException cause;
         try {
-            openFile.append(group.toByteString());
+            openFile.appendRecord(group.toByteString());
             applyGroup(stateMachine, group);
             entries.forEach(entry -> entry.future().complete(null));
             return;
@@ -136,7 +136,7 @@ final class LocalLog implements ReplicatedLog, Closeable {
     private void applyGroup(LogStateMachine stateMachine, EntryGroup group) {
         term = group.getTerm();
         for (ByteString entry : group.getEntriesList()) {
-            stateMachine.apply(++lastIndex, term, entry);
+            stateMachine.applyEntry(++lastIndex, term, entry);
         }
     }
 }

@@ -25,8 +25,8 @@ public final class LocalWorker implements AutoCloseable {
 
     public LocalWorker(WorkerOptions options, WorkerService service, TargetProvider targetProvider) {
         worker = new Worker(options, service, targetProvider, loop, executor);
-        Futures.forward(worker.getTermination(), termination);
-        Futures.observe(loop.getFailure(), (failure, ignored) -> termination.completeExceptionally(failure));
+        Futures.forwardOutcome(worker.getTermination(), termination);
+        Futures.observeOutcome(loop.getFailure(), (failure, ignored) -> termination.completeExceptionally(failure));
         worker.start();
     }
 

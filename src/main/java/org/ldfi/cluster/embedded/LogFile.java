@@ -60,7 +60,7 @@ final class LogFile implements Closeable {
     }
 
     /** Returns after {@code payload} is on disk. After a failure, only {@link #close} may be called. */
-    void append(ByteString payload) throws IOException {
+    void appendRecord(ByteString payload) throws IOException {
         needsEndRecord = false;
         ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + payload.size());
         payload.copyTo(record.position(HEADER_BYTES));
@@ -78,7 +78,7 @@ final class LogFile implements Closeable {
     public void close() throws IOException {
         try (channel) {
             if (needsEndRecord) {
-                append(ByteString.EMPTY);
+                appendRecord(ByteString.EMPTY);
             }
         }
     }
@@ -99,7 +99,7 @@ final class LogFile implements Closeable {
         // The directory and its ancestors may be as new as the file.
         for (Path parent = path.toAbsolutePath().getParent(); parent != null; parent = parent.getParent()) {
             if (Files.isWritable(parent) && Files.isReadable(parent)) {
-                SyncedFiles.sync(parent);
+                SyncedFiles.syncFile(parent);
             }
         }
     }

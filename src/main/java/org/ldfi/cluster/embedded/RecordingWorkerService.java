@@ -61,8 +61,8 @@ public final class RecordingWorkerService extends ForwardingWorkerService implem
     }
 
     @Override
-    public CompletableFuture<PollReply> poll(PollRequest request) {
-        return observeCall(super.poll(request), reply -> {
+    public CompletableFuture<PollReply> pollLeader(PollRequest request) {
+        return observeCall(super.pollLeader(request), reply -> {
             for (CampaignUpdate update : reply.getCampaignsList()) {
                 update.getLeasesList()
                         .forEach(lease -> tasksByKey.put(
@@ -72,13 +72,13 @@ public final class RecordingWorkerService extends ForwardingWorkerService implem
     }
 
     @Override
-    public CompletableFuture<ReportReply> report(ReportRequest request) {
+    public CompletableFuture<ReportReply> reportResults(ReportRequest request) {
         long requestId = requestCount.incrementAndGet();
         List<ObjectNode> lines = request.getReportsList().stream()
                 .map(report -> describeReport(request.getWorker(), requestId, report))
                 .toList();
         writeLines("sent", lines);
-        return observeCall(super.report(request), reply -> {
+        return observeCall(super.reportResults(request), reply -> {
             for (int index = 0; index < lines.size(); index++) {
                 lines.get(index).put("disposition", toLabel(reply.getDispositions(index), "DISPOSITION_"));
             }
@@ -97,7 +97,7 @@ public final class RecordingWorkerService extends ForwardingWorkerService implem
             observer.accept(reply);
             return reply;
         });
-        Futures.observe(observed, (reply, failure) -> call.cancel(false));
+        Futures.observeOutcome(observed, (reply, failure) -> call.cancel(false));
         return observed;
     }
 

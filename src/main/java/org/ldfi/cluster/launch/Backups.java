@@ -34,14 +34,14 @@ public final class Backups {
     private Backups() {}
 
     /** Writes everything that was acknowledged before the call to {@code file}, atomically. */
-    public static void write(CoordinatorChannels channels, Path file) throws IOException {
+    public static void writeBackup(CoordinatorChannels channels, Path file) throws IOException {
         if (Files.exists(file)) {
             throw new InputException(file + ": the file exists already");
         }
         NodeState leader = ClusterInspector.findLeader(ClusterInspector.fetchStates(channels))
                 .orElseThrow(() -> new UnavailableException("no coordinator leads"));
         try (LogDownload parts = LogDownload.ofBackup(channels.getChannel(leader.getName()), leader.getIncarnation())) {
-            SyncedFiles.write(file, output -> {
+            SyncedFiles.writeFile(file, output -> {
                 output.write(HEADER.getBytes(StandardCharsets.US_ASCII));
                 while (parts.hasNext()) {
                     parts.next().writeDelimitedTo(output);
@@ -51,7 +51,7 @@ public final class Backups {
     }
 
     /** Starts a new epoch from {@code file} in one data directory. The other coordinators copy it when they start. */
-    public static void restore(CoordinatorChannels channels, ClusterConfig config, Path file, Path dataDirectory)
+    public static void restoreBackup(CoordinatorChannels channels, ClusterConfig config, Path file, Path dataDirectory)
             throws IOException {
         List<NodeState> running = ClusterInspector.fetchStates(channels);
         if (!running.isEmpty()) {
@@ -63,7 +63,7 @@ public final class Backups {
             }
             try (LogStore store = new LogStore(dataDirectory, config)) {
                 long epochNumber = Math.max(System.currentTimeMillis(), readEpochNumber(store) + 1);
-                store.replace(
+                store.replaceLog(
                         Stream.generate(() -> readPart(input))
                                 .takeWhile(Objects::nonNull)
                                 .iterator(),
@@ -89,7 +89,7 @@ public final class Backups {
 
     private static long readEpochNumber(LogStore store) throws IOException {
         try {
-            return store.inspect().epoch().getNumber();
+            return store.inspectLog().epoch().getNumber();
         } catch (DamagedLogException e) {
             return 0;
         }

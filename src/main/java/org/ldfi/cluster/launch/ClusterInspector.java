@@ -46,7 +46,7 @@ public final class ClusterInspector {
         this.config = directory.readConfig();
     }
 
-    public static ClusterReport inspect(ClusterDirectory directory, CoordinatorChannels channels) {
+    public static ClusterReport inspectCluster(ClusterDirectory directory, CoordinatorChannels channels) {
         return new ClusterInspector(directory).createReport(channels);
     }
 
@@ -62,7 +62,7 @@ public final class ClusterInspector {
     private ClusterReport createReport(CoordinatorChannels channels) {
         List<NodeState> states = fetchStates(channels);
         Optional<NodeState> leader = findLeader(states);
-        ClusterStatus status = leader.map(state -> Rpc.call(
+        ClusterStatus status = leader.map(state -> Rpc.startCall(
                                 channels.getChannel(state.getName()),
                                 CampaignsGrpc.getGetClusterStatusMethod(),
                                 ClusterStatusRequest.getDefaultInstance(),
@@ -108,7 +108,7 @@ public final class ClusterInspector {
                     name, "coordinator", "unreachable", pid, false, dataDirectory, hostAndPort, null, null, null));
             return;
         }
-        Blockers.find(state, config.describeMembership()).ifPresent(blockers::add);
+        Blockers.findBlocker(state, config.describeMembership()).ifPresent(blockers::add);
         boolean isActive = state.getPhase() == Phase.PHASE_ACTIVE;
         boolean hasLog = state.getPhase() != Phase.PHASE_STARTING;
         nodes.add(new Node(

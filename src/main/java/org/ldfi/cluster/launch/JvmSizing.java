@@ -38,7 +38,7 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
     }
 
     /** Divides {@code memoryMib} among the nodes, or throws {@link InputException} if they cannot fit. */
-    public static JvmSizing fit(long memoryMib, int coordinatorCount, int workerCount, int workerSlots) {
+    public static JvmSizing fitNodes(long memoryMib, int coordinatorCount, int workerCount, int workerSlots) {
         long budgetMib = (long) (memoryMib * MEMORY_FRACTION);
         long minWorkerMib = MIN_WORKER_HEAP_MIB + MIN_HEAP_PER_SLOT_MIB * (workerSlots - 1) + WORKER_OVERHEAD_MIB;
         long minCoordinatorMib = MIN_COORDINATOR_HEAP_MIB + COORDINATOR_OVERHEAD_MIB;

@@ -114,7 +114,7 @@ public final class Launcher {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             List<String> exitedNames = listExitedNames();
-            ClusterReport report = ClusterInspector.inspect(directory, channels);
+            ClusterReport report = ClusterInspector.inspectCluster(directory, channels);
             for (String name : exitedNames) {
                 if (!report.isRetired(name)) {
                     throw new InputException(

@@ -44,8 +44,8 @@ final class ProcessGroup {
                 Path logFile = directory.getLogFile(command.getKey());
                 Files.createDirectories(logFile.getParent());
                 String words =
-                        command.getValue().stream().map(ProcessGroup::quote).collect(Collectors.joining(" "));
-                script.write(words + " </dev/null >>" + quote(logFile.toString()) + " 2>&1 & echo $!\n");
+                        command.getValue().stream().map(ProcessGroup::quoteWord).collect(Collectors.joining(" "));
+                script.write(words + " </dev/null >>" + quoteWord(logFile.toString()) + " 2>&1 & echo $!\n");
                 script.flush();
                 pids.put(command.getKey(), Long.parseLong(output.readLine()));
             }
@@ -54,7 +54,7 @@ final class ProcessGroup {
         return pids;
     }
 
-    private static String quote(String word) {
+    private static String quoteWord(String word) {
         return "'" + word.replace("'", "'\\''") + "'";
     }
 }

@@ -22,7 +22,7 @@ import org.ldfi.model.InputException;
 public record Recovery(ClusterConfig config, List<NodeState> members, NodeState source) {
     private static final long POLL_INTERVAL_MS = 100;
 
-    public static Recovery plan(ClusterConfig config, CoordinatorChannels channels) {
+    public static Recovery planRecovery(ClusterConfig config, CoordinatorChannels channels) {
         List<NodeState> members = fetchMembers(config, channels);
         ClusterInspector.findLeader(members).ifPresent(leader -> {
             throw new InputException(leader.getName() + " leads, so there is nothing to recover");
@@ -74,19 +74,19 @@ public record Recovery(ClusterConfig config, List<NodeState> members, NodeState 
                         + " or have no log, can have held them: %s.%nLost experiments of running campaigns run again.")
                 .formatted(
                         source.getName(),
-                        LogPositions.describe(source.getLastEntry()),
+                        LogPositions.describePosition(source.getLastEntry()),
                         otherNames.isEmpty() ? "none" : otherNames);
     }
 
     /** Starts the new epoch, and returns when it has a leader. */
-    public void execute(CoordinatorChannels channels, Duration timeout) throws InterruptedException {
+    public void startEpoch(CoordinatorChannels channels, Duration timeout) throws InterruptedException {
         RecoverRequest request = RecoverRequest.newBuilder()
                 .setEpochNumber(
                         Math.max(System.currentTimeMillis(), source.getEpoch().getNumber() + 1))
                 .setSource(source.getName())
                 .build();
         for (NodeState member : members) {
-            Rpc.await(Rpc.call(
+            Rpc.awaitResult(Rpc.startCall(
                     channels.getChannel(member.getName()),
                     AdminGrpc.getRecoverMethod(),
                     request,

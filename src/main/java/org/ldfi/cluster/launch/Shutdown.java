@@ -22,11 +22,12 @@ public final class Shutdown {
     /** Stops the workers first, so that they can deliver their results and leave. Returns the number of nodes. */
     public static int stopAll(ClusterDirectory directory) throws IOException, InterruptedException {
         List<String> coordinatorNames = directory.readConfig().listCoordinatorNames();
-        return stop(directory, name -> !coordinatorNames.contains(name)) + stop(directory, coordinatorNames::contains);
+        return stopNodes(directory, name -> !coordinatorNames.contains(name))
+                + stopNodes(directory, coordinatorNames::contains);
     }
 
     /** Sends SIGTERM to the selected nodes, then SIGKILL to those that have not exited in time. */
-    public static int stop(ClusterDirectory directory, Predicate<String> nameFilter)
+    public static int stopNodes(ClusterDirectory directory, Predicate<String> nameFilter)
             throws IOException, InterruptedException {
         List<PidFile> nodes = PidFile.listAll(directory).stream()
                 .filter(node ->

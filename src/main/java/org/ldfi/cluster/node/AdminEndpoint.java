@@ -35,13 +35,13 @@ final class AdminEndpoint extends AdminGrpc.AdminImplBase {
         stream.setOnReadyHandler(streamEvents::release);
         stream.setOnCancelHandler(streamEvents::release);
         Threads.createFactory("copy")
-                .newThread(() -> upload(request, stream, streamEvents))
+                .newThread(() -> uploadLog(request, stream, streamEvents))
                 .start();
     }
 
-    private void upload(CopyRequest request, ServerCallStreamObserver<LogPart> stream, Semaphore streamEvents) {
+    private void uploadLog(CopyRequest request, ServerCallStreamObserver<LogPart> stream, Semaphore streamEvents) {
         try {
-            replica.get().upload(request, part -> {
+            replica.get().uploadLog(request, part -> {
                 while (!stream.isReady()) {
                     if (stream.isCancelled()) {
                         throw new UnavailableException("the copy was cancelled");
@@ -61,6 +61,6 @@ final class AdminEndpoint extends AdminGrpc.AdminImplBase {
     @Override
     public void recover(RecoverRequest request, StreamObserver<RecoverReply> observer) {
         recoveryListener.accept(request);
-        Rpc.respond(observer, CompletableFuture.completedFuture(RecoverReply.getDefaultInstance()));
+        Rpc.sendReply(observer, CompletableFuture.completedFuture(RecoverReply.getDefaultInstance()));
     }
 }

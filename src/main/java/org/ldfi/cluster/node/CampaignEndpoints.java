@@ -18,39 +18,41 @@ import org.ldfi.cluster.rpc.Rpc;
 record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metrics) {
     ServerServiceDefinition createWorkService() {
         return ServerServiceDefinition.builder(WorkGrpc.getServiceDescriptor())
-                .addMethod(bind(WorkGrpc.getPollMethod(), Coordinator::poll))
-                .addMethod(bind(WorkGrpc.getReportMethod(), (to, request) -> metrics.measure(() -> to.report(request))))
-                .addMethod(bind(WorkGrpc.getGetDefinitionMethod(), Coordinator::getDefinition))
-                .addMethod(bind(WorkGrpc.getLeaveMethod(), Coordinator::leave))
+                .addMethod(bindMethod(WorkGrpc.getPollMethod(), Coordinator::pollLeader))
+                .addMethod(bindMethod(
+                        WorkGrpc.getReportMethod(),
+                        (to, request) -> metrics.measureCall(() -> to.reportResults(request))))
+                .addMethod(bindMethod(WorkGrpc.getGetDefinitionMethod(), Coordinator::getDefinition))
+                .addMethod(bindMethod(WorkGrpc.getLeaveMethod(), Coordinator::leaveCluster))
                 .build();
     }
 
     ServerServiceDefinition createCampaignsService() {
         return ServerServiceDefinition.builder(CampaignsGrpc.getServiceDescriptor())
-                .addMethod(bind(CampaignsGrpc.getSubmitMethod(), CampaignEndpoints::submit))
-                .addMethod(bind(CampaignsGrpc.getGetStatusMethod(), Coordinator::getStatus))
-                .addMethod(bind(CampaignsGrpc.getGetDefinitionMethod(), Coordinator::getDefinition))
-                .addMethod(bind(CampaignsGrpc.getCancelMethod(), Coordinator::cancel))
-                .addMethod(bind(CampaignsGrpc.getListCampaignsMethod(), Coordinator::listCampaigns))
-                .addMethod(bind(CampaignsGrpc.getExportMethod(), Coordinator::export))
-                .addMethod(bind(CampaignsGrpc.getGetClusterStatusMethod(), Coordinator::getClusterStatus))
-                .addMethod(bind(CampaignsGrpc.getChangeMembershipMethod(), Coordinator::changeMembership))
+                .addMethod(bindMethod(CampaignsGrpc.getSubmitMethod(), CampaignEndpoints::submitCampaign))
+                .addMethod(bindMethod(CampaignsGrpc.getGetStatusMethod(), Coordinator::getStatus))
+                .addMethod(bindMethod(CampaignsGrpc.getGetDefinitionMethod(), Coordinator::getDefinition))
+                .addMethod(bindMethod(CampaignsGrpc.getCancelMethod(), Coordinator::cancelCampaign))
+                .addMethod(bindMethod(CampaignsGrpc.getListCampaignsMethod(), Coordinator::listCampaigns))
+                .addMethod(bindMethod(CampaignsGrpc.getExportMethod(), Coordinator::exportPage))
+                .addMethod(bindMethod(CampaignsGrpc.getGetClusterStatusMethod(), Coordinator::getClusterStatus))
+                .addMethod(bindMethod(CampaignsGrpc.getChangeMembershipMethod(), Coordinator::changeMembership))
                 .build();
     }
 
     /** Workers refuse a command too; refusing it here tells the client at once. */
-    private static CompletableFuture<SubmitReply> submit(Coordinator to, SubmitRequest request) {
+    private static CompletableFuture<SubmitReply> submitCampaign(Coordinator to, SubmitRequest request) {
         if (!request.getDefinition().getTarget().getSpecification().isEmpty()) {
             SpecTargetProvider.parseCarriedSpec(request.getDefinition().getTarget());
         }
-        return to.submit(request);
+        return to.submitCampaign(request);
     }
 
-    private <Q, R> ServerMethodDefinition<Q, R> bind(
+    private <Q, R> ServerMethodDefinition<Q, R> bindMethod(
             MethodDescriptor<Q, R> method, BiFunction<Coordinator, Q, CompletableFuture<R>> handler) {
         return ServerMethodDefinition.create(
                 method,
-                ServerCalls.asyncUnaryCall((request, observer) -> Rpc.respond(
+                ServerCalls.asyncUnaryCall((request, observer) -> Rpc.sendReply(
                         observer,
                         CompletableFuture.completedFuture(request)
                                 .thenCompose(value -> handler.apply(coordinator.get(), value)))));

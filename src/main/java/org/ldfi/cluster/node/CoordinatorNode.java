@@ -57,7 +57,7 @@ public record CoordinatorNode(
                     NodeState state = lifecycle.getState().toBuilder()
                             .clearUnreachablePeers()
                             .build();
-                    return Blockers.find(state, state.getMembership()).map(Blocker::getReason);
+                    return Blockers.findBlocker(state, state.getMembership()).map(Blocker::getReason);
                 });
                 lifecycle.run(stop);
             } finally {

@@ -32,7 +32,7 @@ final class DiscoveryEndpoint extends DiscoveryGrpc.DiscoveryImplBase {
 
     @Override
     public void getNodeState(NodeStateRequest request, StreamObserver<NodeState> observer) {
-        Rpc.respond(
+        Rpc.sendReply(
                 observer,
                 request.getProbePeers()
                         ? peers.fetchStates(NodeStateRequest.getDefaultInstance(), PROBE_TIMEOUT)
@@ -58,7 +58,7 @@ final class DiscoveryEndpoint extends DiscoveryGrpc.DiscoveryImplBase {
     }
 
     /** Announces the term in which this coordinator leads, or 0. */
-    synchronized void announce(long epochNumber, long term) {
+    synchronized void announceLeadership(long epochNumber, long term) {
         leadership = Leadership.newBuilder()
                 .setEpochNumber(epochNumber)
                 .setTerm(term)

@@ -101,7 +101,7 @@ final class Lifecycle {
         try {
             Optional<Epoch> epoch;
             do {
-                epoch = attempts.attempt(recovery.get());
+                epoch = attempts.attemptRejoin(recovery.get());
             } while (epoch.isEmpty() && !stop.await(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS));
             return epoch;
         } finally {
@@ -114,7 +114,7 @@ final class Lifecycle {
         inactiveState = identity;
         ActiveCoordinator started = ActiveCoordinator.create(member, identity, epoch, term -> {
             LOGGER.info(term == 0 ? "no longer the leader" : "the leader of term " + term);
-            discovery.announce(epoch.getNumber(), term);
+            discovery.announceLeadership(epoch.getNumber(), term);
         });
         try {
             started.replica().start();
@@ -142,7 +142,7 @@ final class Lifecycle {
     /** The disk must not be touched while Ratis may still write to it. */
     private static void closeOrHalt(ActiveCoordinator coordinator) throws IOException {
         CompletableFuture<Void> closed = new CompletableFuture<>();
-        Futures.observe(closed.orTimeout(CLOSE_TIMEOUT_S, TimeUnit.SECONDS), (unused, timeout) -> {
+        Futures.observeOutcome(closed.orTimeout(CLOSE_TIMEOUT_S, TimeUnit.SECONDS), (unused, timeout) -> {
             if (timeout != null) {
                 LOGGER.error("Ratis did not stop within {} s; exiting", CLOSE_TIMEOUT_S);
                 Runtime.getRuntime().halt(CoordinatorNode.FAILURE_EXIT_CODE);

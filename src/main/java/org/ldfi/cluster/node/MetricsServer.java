@@ -59,16 +59,17 @@ final class MetricsServer implements AutoCloseable {
 
     /** {@code problemFinder} returns why the node is unhealthy, if it is. */
     void start(Supplier<Optional<String>> problemFinder) {
-        server.createContext("/metrics", exchange -> respond(exchange, HttpURLConnection.HTTP_OK, registry.scrape()));
+        server.createContext(
+                "/metrics", exchange -> sendResponse(exchange, HttpURLConnection.HTTP_OK, registry.scrape()));
         server.createContext("/health", exchange -> {
             Optional<String> problem = problemFinder.get();
             int status = problem.isEmpty() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE;
-            respond(exchange, status, problem.orElse("ok") + "\n");
+            sendResponse(exchange, status, problem.orElse("ok") + "\n");
         });
         server.start();
     }
 
-    private static void respond(HttpExchange exchange, int status, String text) throws IOException {
+    private static void sendResponse(HttpExchange exchange, int status, String text) throws IOException {
         byte[] body = text.getBytes(StandardCharsets.UTF_8);
         try (exchange) {
             exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");

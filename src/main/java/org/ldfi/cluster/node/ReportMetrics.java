@@ -31,18 +31,18 @@ final class ReportMetrics {
                 .register(registry);
     }
 
-    CompletableFuture<ReportReply> measure(Supplier<CompletableFuture<ReportReply>> call) {
+    CompletableFuture<ReportReply> measureCall(Supplier<CompletableFuture<ReportReply>> call) {
         long startNanos = System.nanoTime();
         CompletableFuture<ReportReply> reply = call.get();
-        Futures.observe(reply, (value, failure) -> {
+        Futures.observeOutcome(reply, (value, failure) -> {
             if (failure == null) {
-                record(value, System.nanoTime() - startNanos);
+                recordReply(value, System.nanoTime() - startNanos);
             }
         });
         return reply;
     }
 
-    private synchronized void record(ReportReply reply, long latencyNanos) {
+    private synchronized void recordReply(ReportReply reply, long latencyNanos) {
         latency.record(latencyNanos, TimeUnit.NANOSECONDS);
         for (Disposition disposition : reply.getDispositionsList()) {
             counters.computeIfAbsent(disposition, this::createCounter).increment();

@@ -36,12 +36,12 @@ final class WorkerMetrics implements AutoCloseable {
         return System.nanoTime() - answerNanos < TimeUnit.SECONDS.toNanos(MAX_SILENCE_S);
     }
 
-    WorkerService measure(WorkerService delegate) {
+    WorkerService wrapService(WorkerService delegate) {
         return new ForwardingWorkerService(delegate) {
             @Override
-            public CompletableFuture<PollReply> poll(PollRequest request) {
-                CompletableFuture<PollReply> reply = super.poll(request);
-                Futures.observe(reply, (value, failure) -> {
+            public CompletableFuture<PollReply> pollLeader(PollRequest request) {
+                CompletableFuture<PollReply> reply = super.pollLeader(request);
+                Futures.observeOutcome(reply, (value, failure) -> {
                     if (failure == null) {
                         answerNanos = System.nanoTime();
                     }
@@ -50,8 +50,8 @@ final class WorkerMetrics implements AutoCloseable {
             }
 
             @Override
-            public CompletableFuture<ReportReply> report(ReportRequest request) {
-                return reports.measure(() -> super.report(request));
+            public CompletableFuture<ReportReply> reportResults(ReportRequest request) {
+                return reports.measureCall(() -> super.reportResults(request));
             }
         };
     }

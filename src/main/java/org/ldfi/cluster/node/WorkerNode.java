@@ -64,7 +64,7 @@ public record WorkerNode(
             throws IOException, InterruptedException {
         try (RemoteCluster cluster = RemoteCluster.connect(directory, Role.WORKER)) {
             WorkerService service =
-                    metrics == null ? cluster.getWorkerService() : metrics.measure(cluster.getWorkerService());
+                    metrics == null ? cluster.getWorkerService() : metrics.wrapService(cluster.getWorkerService());
             try (RecordingWorkerService recorder =
                             historyFile == null ? null : new RecordingWorkerService(service, historyFile);
                     LocalWorker worker = new LocalWorker(
@@ -76,7 +76,7 @@ public record WorkerNode(
                         CompletableFuture.anyOf(worker.getTermination(), cluster.getEpochChange());
                 while (!stop.await(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
                     if (end.isDone()) {
-                        Rpc.await(end);
+                        Rpc.awaitResult(end);
                         return cluster.getEpochChange().isDone();
                     }
                 }

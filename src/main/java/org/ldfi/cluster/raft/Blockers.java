@@ -29,7 +29,7 @@ public final class Blockers {
     }
 
     /** Returns what {@code node} reports about itself, if it is not an active member of {@code membership}. */
-    public static Optional<Blocker> find(NodeState node, String membership) {
+    public static Optional<Blocker> findBlocker(NodeState node, String membership) {
         String name = node.getName();
         if (!node.getMembership().equals(membership)) {
             return Optional.of(create(

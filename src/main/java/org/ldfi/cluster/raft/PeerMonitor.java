@@ -41,14 +41,14 @@ final class PeerMonitor {
     }
 
     /** Starts a probe, unless one is outstanding. */
-    void probe(long ownCommitIndex) {
+    void startProbe(long ownCommitIndex) {
         synchronized (this) {
             if (isProbing) {
                 return;
             }
             isProbing = true;
         }
-        Futures.observe(
+        Futures.observeOutcome(
                 channels.fetchState(name, NodeStateRequest.getDefaultInstance(), PROBE_TIMEOUT),
                 (answer, failure) -> recordAnswer(answer, ownCommitIndex));
     }
@@ -91,7 +91,7 @@ final class PeerMonitor {
         }
         boolean isCurrent =
                 RatisLog.isInSameTerm(peer.get(), leader) && answerNanos - awaitedSinceNanos < MAX_LAG_NANOS;
-        return Blockers.find(peer.get(), leader.getMembership())
+        return Blockers.findBlocker(peer.get(), leader.getMembership())
                 .or(() -> isCurrent ? Optional.empty() : Optional.of(Blockers.forCatchingUp(name)));
     }
 }

@@ -35,7 +35,7 @@ public final class RatisLog implements ReplicatedLog {
         this.peers = peers;
     }
 
-    void attach(Replica attached) {
+    void attachReplica(Replica attached) {
         replica = attached;
     }
 
@@ -47,8 +47,8 @@ public final class RatisLog implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<Void> append(ByteString entry) {
-        return getReplica().append(entry);
+    public CompletableFuture<Void> appendEntry(ByteString entry) {
+        return getReplica().appendEntry(entry);
     }
 
     /**
@@ -69,7 +69,7 @@ public final class RatisLog implements ReplicatedLog {
             confirmation.complete(null);
         }
         for (String name : peers.getNames()) {
-            Futures.observe(
+            Futures.observeOutcome(
                     peers.fetchState(name, NodeStateRequest.getDefaultInstance(), CONFIRMATION_TIMEOUT),
                     (peer, failure) -> {
                         if (failure == null && isInSameTerm(peer, leader)) {

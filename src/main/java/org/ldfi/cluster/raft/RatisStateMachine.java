@@ -87,7 +87,7 @@ final class RatisStateMachine extends BaseStateMachine {
         byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
         synchronized (applyLock) {
             try {
-                delegate.apply(entry.getIndex(), entry.getTerm(), UnsafeByteOperations.unsafeWrap(data));
+                delegate.applyEntry(entry.getIndex(), entry.getTerm(), UnsafeByteOperations.unsafeWrap(data));
             } catch (RuntimeException | Error e) {
                 failureListener.accept(e);
                 throw e;
@@ -163,7 +163,8 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public void reinitialize() throws IOException {
         isPaused = false;
-        SyncedFiles.sync(Objects.requireNonNull(snapshots.getFiles().directory().getParent()));
+        SyncedFiles.syncFile(
+                Objects.requireNonNull(snapshots.getFiles().directory().getParent()));
         loadSnapshot();
     }
 

@@ -38,7 +38,7 @@ public final class Rejoin {
         LogStore.Content content = LogStore.Content.EMPTY;
         boolean isDamaged = false;
         try {
-            content = member.store().inspect();
+            content = member.store().inspectLog();
         } catch (DamagedLogException e) {
             LOGGER.error("the log is damaged and will be replaced by a copy: {}", e.getMessage());
             isDamaged = true;
@@ -62,7 +62,7 @@ public final class Rejoin {
      *
      * @throws IOException if the disk fails; this object must then be discarded
      */
-    public Optional<Epoch> attempt(@Nullable RecoverRequest recovery) throws IOException {
+    public Optional<Epoch> attemptRejoin(@Nullable RecoverRequest recovery) throws IOException {
         long freeBytes = Files.getFileStore(member.store().getDataDirectory()).getUsableSpace();
         if (freeBytes < MIN_FREE_BYTES) {
             return waitFor(Blockers.create(
@@ -77,9 +77,9 @@ public final class Rejoin {
                 .join();
         RejoinRule rule = new RejoinRule(
                 member.config().listCoordinatorNames().stream().sorted().toList(), state, peers);
-        RejoinRule.Decision decision = recovery == null ? rule.decide() : rule.decideRecovery(recovery);
+        RejoinRule.Decision decision = recovery == null ? rule.decideRejoin() : rule.decideRecovery(recovery);
         if (decision instanceof RejoinRule.Keep keep) {
-            LOGGER.info("the disk is current, at {}", LogPositions.describe(state.getLastEntry()));
+            LOGGER.info("the disk is current, at {}", LogPositions.describePosition(state.getLastEntry()));
             return prepareStart(state.getEpoch(), keep.term());
         }
         if (decision instanceof RejoinRule.Copy copy) {
@@ -108,11 +108,11 @@ public final class Rejoin {
         try (LogDownload download =
                 LogDownload.ofLog(member.peers().getChannel(source.getName()), source.getIncarnation())) {
             LogStore.Content content =
-                    member.store().replace(download, last -> checkCopy(source, last), isPreviousKept);
+                    member.store().replaceLog(download, last -> checkCopy(source, last), isPreviousKept);
             LOGGER.info(
                     "the disk ended at {}; the copy ends at {}",
-                    LogPositions.describe(state.getLastEntry()),
-                    LogPositions.describe(content.lastEntry()));
+                    LogPositions.describePosition(state.getLastEntry()),
+                    LogPositions.describePosition(content.lastEntry()));
             return prepareStart(content.epoch(), Math.max(copy.term(), content.term()));
         } catch (UnavailableException e) {
             return waitFor(Blockers.create("the copy from " + source.getName() + " failed: " + e.getMessage(), "wait"));
@@ -136,9 +136,9 @@ public final class Rejoin {
                 .setSearchVersion(state.getSearchVersion())
                 .setStart(state.getLastEntry())
                 .build();
-        LOGGER.info("starting epoch {} after {}", epoch.getNumber(), LogPositions.describe(epoch.getStart()));
+        LOGGER.info("starting epoch {} after {}", epoch.getNumber(), LogPositions.describePosition(epoch.getStart()));
         if (state.getEpoch().getNumber() == 0) {
-            member.store().replace(Collections.emptyIterator(), last -> epoch, true);
+            member.store().replaceLog(Collections.emptyIterator(), last -> epoch, true);
         } else {
             member.store().startEpoch(epoch);
         }

@@ -71,7 +71,7 @@ public final class RejoinRule {
                 .toList();
     }
 
-    Decision decide() {
+    Decision decideRejoin() {
         NodeState best = findMostAdvanced();
         // A restore sees no other disk, so only the clock puts its epoch after the cluster's.
         if (self.getEpoch().getRestored() && isEpochUnused(self) && getEpochNumber(best) > getEpochNumber(self)) {
@@ -100,21 +100,21 @@ public final class RejoinRule {
                             + "), so acknowledged results may be missing from the others",
                     "restore one of those disks, or run 'ldfi cluster recover'");
         }
-        return best.getEpoch().getSearchVersion() == self.getSearchVersion() ? follow(best) : decideUpgrade(best);
+        return best.getEpoch().getSearchVersion() == self.getSearchVersion() ? followSource(best) : decideUpgrade(best);
     }
 
     /** Decides under an operator's recovery, which names the log to continue from and needs no quorum. */
     Decision decideRecovery(RecoverRequest recovery) {
         if (answers.stream().anyMatch(node -> getEpochNumber(node) > recovery.getEpochNumber())
                 || getEpochNumber(self) == recovery.getEpochNumber()) {
-            return decide();
+            return decideRejoin();
         }
         if (self.getName().equals(recovery.getSource())) {
             return new StartEpoch(recovery.getEpochNumber(), findHighestTerm());
         }
         NodeState best = findMostAdvanced();
         return getEpochNumber(best) == recovery.getEpochNumber()
-                ? follow(best)
+                ? followSource(best)
                 : waitFor(recovery.getSource() + " has not started the recovery yet", "wait");
     }
 
@@ -138,7 +138,7 @@ public final class RejoinRule {
         if (active.size() >= getMajority()) {
             for (NodeState node : active) {
                 if (node.getLeader() && node.getTerm() == activeTerm) {
-                    return follow(node);
+                    return followSource(node);
                 }
             }
         }
@@ -157,7 +157,7 @@ public final class RejoinRule {
                         + " replace'; to continue without it, run 'ldfi cluster recover'");
     }
 
-    private Decision follow(NodeState source) {
+    private Decision followSource(NodeState source) {
         if (LOG_ORDER.compare(self, source) >= 0) {
             return new Keep(findHighestTerm());
         }

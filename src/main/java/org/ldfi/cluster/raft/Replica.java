@@ -106,7 +106,7 @@ public final class Replica implements Closeable {
     }
 
     public void start() throws IOException {
-        log.attach(this);
+        log.attachReplica(this);
         server.start();
     }
 
@@ -160,7 +160,7 @@ public final class Replica implements Closeable {
             throw new IOException("the data directory was deleted");
         }
         for (PeerMonitor monitor : monitors) {
-            monitor.probe(division.getRaftLog().getLastCommittedIndex());
+            monitor.startProbe(division.getRaftLog().getLastCommittedIndex());
             long peerEpoch =
                     monitor.getState().map(peer -> peer.getEpoch().getNumber()).orElse(0L);
             if (peerEpoch > identity.getEpoch().getNumber()) {
@@ -206,10 +206,10 @@ public final class Replica implements Closeable {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // thenCompose consumes the nested future.
-    CompletableFuture<Void> append(ByteString entry) {
+    CompletableFuture<Void> appendEntry(ByteString entry) {
         // Ratis blocks the caller until the entry is in its queue. After close, the executor fails the future.
         CompletableFuture<RaftClientReply> reply =
-                CompletableFuture.completedFuture(entry).thenComposeAsync(this::submit, appender);
+                CompletableFuture.completedFuture(entry).thenComposeAsync(this::submitEntry, appender);
         return reply.handle((value, error) -> {
             if (error != null) {
                 throw new UnavailableException("cannot append: " + Futures.unwrapFailure(error), error);
@@ -223,7 +223,7 @@ public final class Replica implements Closeable {
         });
     }
 
-    private CompletableFuture<RaftClientReply> submit(ByteString entry) {
+    private CompletableFuture<RaftClientReply> submitEntry(ByteString entry) {
         try {
             return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
                     .setClientId(clientId)
@@ -250,15 +250,15 @@ public final class Replica implements Closeable {
     }
 
     /** Passes a copy of the log or a backup to {@code sink}, which may block. */
-    public void upload(CopyRequest request, Consumer<LogPart> sink) throws IOException {
+    public void uploadLog(CopyRequest request, Consumer<LogPart> sink) throws IOException {
         if (request.getIncarnation() != identity.getIncarnation()) {
             throw new UnavailableException(member.getName() + " has restarted");
         }
         SnapshotWriter snapshots = stateMachine.getStateMachineStorage();
         LogUpload upload = new LogUpload(sink);
         if (request.getBackup()) {
-            Rpc.await(log.awaitReadIndex());
-            upload.sendSnapshot(snapshots.getFiles(), Rpc.await(stateMachine.writeSnapshot()));
+            Rpc.awaitResult(log.awaitReadIndex());
+            upload.sendSnapshot(snapshots.getFiles(), Rpc.awaitResult(stateMachine.writeSnapshot()));
         } else {
             LogPosition position = snapshots.getLatestPosition();
             upload.sendSnapshot(snapshots.getFiles(), position);
@@ -268,7 +268,7 @@ public final class Replica implements Closeable {
 
     /** Writes a snapshot of the applied entries, and returns when it is synced. */
     public void saveSnapshot() {
-        Rpc.await(stateMachine.writeSnapshot());
+        Rpc.awaitResult(stateMachine.writeSnapshot());
     }
 
     @Override

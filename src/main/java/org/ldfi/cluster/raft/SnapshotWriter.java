@@ -55,7 +55,8 @@ final class SnapshotWriter extends SimpleStateMachineStorage implements AutoClos
                 }
                 result.complete(getLatestPosition());
             } catch (IOException | RuntimeException e) {
-                LOGGER.error("cannot write the snapshot of {}: {}", LogPositions.describe(position), e.toString());
+                LOGGER.error(
+                        "cannot write the snapshot of {}: {}", LogPositions.describePosition(position), e.toString());
                 result.completeExceptionally(e);
             }
         });
@@ -70,7 +71,7 @@ final class SnapshotWriter extends SimpleStateMachineStorage implements AutoClos
                 new FileInfo(files.getFile(position), digest), position.getTerm(), position.getIndex()));
         hasNewSnapshot.set(true);
         files.deleteOldSnapshots();
-        LOGGER.info("wrote a snapshot of {} bytes at {}", latestSnapshotBytes, LogPositions.describe(position));
+        LOGGER.info("wrote a snapshot of {} bytes at {}", latestSnapshotBytes, LogPositions.describePosition(position));
     }
 
     @Override

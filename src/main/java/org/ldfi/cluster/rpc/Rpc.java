@@ -33,7 +33,7 @@ public final class Rpc {
     private Rpc() {}
 
     /** Starts a call. Completing or cancelling the returned future cancels the call. */
-    public static <Q, R> CompletableFuture<R> call(
+    public static <Q, R> CompletableFuture<R> startCall(
             Channel channel, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeout));
         CompletableFuture<R> reply = new CompletableFuture<>();
@@ -51,7 +51,7 @@ public final class Rpc {
             @Override
             public void onCompleted() {}
         });
-        Futures.observe(reply, (value, failure) -> {
+        Futures.observeOutcome(reply, (value, failure) -> {
             if (failure != null) {
                 call.cancel("the caller no longer waits", null);
             }
@@ -60,8 +60,8 @@ public final class Rpc {
     }
 
     /** Sends the outcome of {@code reply} to {@code observer}. */
-    public static <R> void respond(StreamObserver<R> observer, CompletableFuture<R> reply) {
-        Futures.observe(reply, (value, failure) -> {
+    public static <R> void sendReply(StreamObserver<R> observer, CompletableFuture<R> reply) {
+        Futures.observeOutcome(reply, (value, failure) -> {
             if (failure == null) {
                 observer.onNext(value);
                 observer.onCompleted();
@@ -105,7 +105,7 @@ public final class Rpc {
     }
 
     /** Waits for {@code future} and throws its failure unwrapped. */
-    public static <R> R await(CompletableFuture<R> future) {
+    public static <R> R awaitResult(CompletableFuture<R> future) {
         try {
             return future.join();
         } catch (CompletionException e) {

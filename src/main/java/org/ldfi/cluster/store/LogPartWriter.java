@@ -66,7 +66,8 @@ final class LogPartWriter {
 
     private void addEntry(LogEntryProto entry) throws IOException {
         if (entry.getIndex() != last.getIndex() + 1 || entry.getTerm() < last.getTerm()) {
-            throw new DamagedLogException("entry " + entry.getIndex() + " follows " + LogPositions.describe(last));
+            throw new DamagedLogException(
+                    "entry " + entry.getIndex() + " follows " + LogPositions.describePosition(last));
         }
         last = LogPositions.of(entry.getTerm(), entry.getIndex());
         segmentEntries.add(entry);

@@ -28,7 +28,7 @@ public final class LogPositions {
         return ORDER.compare(first, second) >= 0 ? first : second;
     }
 
-    public static String describe(LogPosition position) {
+    public static String describePosition(LogPosition position) {
         return position.getTerm() == 0 ? "no entry" : "entry " + position.getIndex() + " of term " + position.getTerm();
     }
 }

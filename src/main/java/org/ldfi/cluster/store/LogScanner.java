@@ -36,12 +36,12 @@ final class LogScanner {
     }
 
     /** Returns the position of the last entry, after truncating a torn write at the end of the open segment. */
-    static LogPosition scan(RaftFiles files) throws IOException {
+    static LogPosition scanLog(RaftFiles files) throws IOException {
         List<LogPosition> snapshots = files.getSnapshots().listPositions();
         LogPosition last = LogPositions.EMPTY;
         if (!snapshots.isEmpty()) {
             last = snapshots.get(0);
-            files.getSnapshots().verify(last);
+            files.getSnapshots().verifySnapshot(last);
         }
         long nextIndex = last.getIndex() + 1;
         List<LogSegmentPath> segments = listSegments(files);
@@ -85,7 +85,7 @@ final class LogScanner {
             // Ratis preallocates segments with zeros, so it reports a torn write as a checksum error and does not
             // start. A shortened log is at worst an old disk, which the rejoin check detects.
             LOGGER.warn("truncating {} after {} valid entries: {}", file, entries.size(), e.toString());
-            truncate(file, entries);
+            truncateFile(file, entries);
         }
         if (!isOpen
                 && (entries.isEmpty()
@@ -99,7 +99,7 @@ final class LogScanner {
         return entries;
     }
 
-    private static void truncate(Path file, List<Entry> validEntries) throws IOException {
+    private static void truncateFile(Path file, List<Entry> validEntries) throws IOException {
         if (validEntries.isEmpty()) {
             Files.delete(file);
             return;

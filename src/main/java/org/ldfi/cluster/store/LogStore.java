@@ -76,7 +76,7 @@ public final class LogStore implements Closeable {
      * @throws DamagedLogException if there is a log, but it is unusable
      * @throws InputException if the log belongs to another cluster or format version
      */
-    public Content inspect() throws IOException {
+    public Content inspectLog() throws IOException {
         Files.createDirectories(dataDirectory);
         SyncedFiles.deleteTree(getIncomingDirectory());
         completeReplacement();
@@ -88,9 +88,10 @@ public final class LogStore implements Closeable {
             RaftFiles files = findRaftFiles();
             SyncedFiles.deleteTree(files.getTemporaryDirectory());
             files.getSnapshots().deleteTemporaryFiles();
-            LogPosition last = LogScanner.scan(files);
+            LogPosition last = LogScanner.scanLog(files);
             if (LogPositions.ORDER.compare(last, epoch.getStart()) < 0) {
-                throw new DamagedLogException(logDirectory + " lacks " + LogPositions.describe(epoch.getStart()));
+                throw new DamagedLogException(
+                        logDirectory + " lacks " + LogPositions.describePosition(epoch.getStart()));
             }
             return new Content(epoch, Math.max(files.readTerm(), last.getTerm()), last);
         } catch (NoSuchFileException | InvalidProtocolBufferException e) {
@@ -104,7 +105,7 @@ public final class LogStore implements Closeable {
      * @param createEpoch receives the last entry of the copy; it may throw to reject the copy
      * @param isPreviousKept whether to keep the previous log as {@code superseded-TIME/}
      */
-    public Content replace(Iterator<LogPart> parts, Function<LogPosition, Epoch> createEpoch, boolean isPreviousKept)
+    public Content replaceLog(Iterator<LogPart> parts, Function<LogPosition, Epoch> createEpoch, boolean isPreviousKept)
             throws IOException {
         Path incoming = getIncomingDirectory();
         try {
@@ -118,7 +119,7 @@ public final class LogStore implements Closeable {
             if (isPreviousKept) {
                 archiveLog();
             }
-            SyncedFiles.move(incoming, readyDirectory);
+            SyncedFiles.moveFile(incoming, readyDirectory);
             completeReplacement();
             return new Content(epoch, last.getTerm(), last);
         } finally {
@@ -129,7 +130,7 @@ public final class LogStore implements Closeable {
     /** Renames the log to {@code superseded-TIME/}, which leaves the disk empty. */
     public void archiveLog() throws IOException {
         if (Files.exists(logDirectory)) {
-            SyncedFiles.move(logDirectory, dataDirectory.resolve("superseded-" + System.currentTimeMillis()));
+            SyncedFiles.moveFile(logDirectory, dataDirectory.resolve("superseded-" + System.currentTimeMillis()));
         }
     }
 
@@ -145,7 +146,7 @@ public final class LogStore implements Closeable {
     public void prepareStart(Epoch epoch, long term, String name) throws IOException {
         RaftFiles files = findRaftFiles();
         files.writeTerm(term, name);
-        SyncedFiles.move(
+        SyncedFiles.moveFile(
                 files.root(), getRaftDirectory().resolve(computeGroupId(epoch).toString()));
         // Entries that a killed process wrote may still be unsynced, and Ratis would acknowledge them as they are.
         SyncedFiles.syncTree(logDirectory);
@@ -163,7 +164,7 @@ public final class LogStore implements Closeable {
     private void completeReplacement() throws IOException {
         if (Files.exists(readyDirectory)) {
             SyncedFiles.deleteTree(logDirectory);
-            SyncedFiles.move(readyDirectory, logDirectory);
+            SyncedFiles.moveFile(readyDirectory, logDirectory);
         }
     }
 
@@ -204,7 +205,7 @@ public final class LogStore implements Closeable {
                 .setClusterId(config.clusterId())
                 .setEpoch(epoch)
                 .build();
-        SyncedFiles.write(directory.resolve(HEADER_FILE_NAME), header::writeTo);
+        SyncedFiles.writeFile(directory.resolve(HEADER_FILE_NAME), header::writeTo);
     }
 
     @Override

@@ -37,7 +37,7 @@ record RaftFiles(Path root) {
         Properties properties = new Properties();
         properties.setProperty("term", Long.toString(term));
         properties.setProperty("votedFor", votedFor);
-        SyncedFiles.write(getMetadataFile(), output -> properties.store(output, null));
+        SyncedFiles.writeFile(getMetadataFile(), output -> properties.store(output, null));
     }
 
     private Path getMetadataFile() {

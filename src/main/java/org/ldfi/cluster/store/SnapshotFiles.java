@@ -27,7 +27,7 @@ public record SnapshotFiles(Path directory) {
     /** Writes and syncs a snapshot. It appears only after its digest. */
     public MD5Hash write(LogPosition position, SyncedFiles.ContentWriter writer) throws IOException {
         Path file = getFile(position);
-        SyncedFiles.write(file, output -> {
+        SyncedFiles.writeFile(file, output -> {
             MessageDigest digest = MD5FileUtil.newMD5();
             writer.write(new DigestOutputStream(output, digest));
             MD5FileUtil.saveMD5File(file.toFile(), MD5Hash.newInstance(digest.digest()));
@@ -43,7 +43,7 @@ public record SnapshotFiles(Path directory) {
         return digest;
     }
 
-    void verify(LogPosition position) throws IOException {
+    void verifySnapshot(LogPosition position) throws IOException {
         if (!readDigest(position)
                 .equals(MD5FileUtil.computeMd5ForFile(getFile(position).toFile()))) {
             throw new DamagedLogException(getFile(position) + " does not match its MD5 file");

@@ -52,7 +52,7 @@ public final class CertificateAuthority {
             X509v3CertificateBuilder builder = createBuilder(subject, subject, keys, AUTHORITY_VALIDITY)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            PemFiles.forAuthority(directory).write(sign(builder, keys.getPrivate()), keys.getPrivate());
+            PemFiles.forAuthority(directory).write(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot create an ECDSA P-256 certificate", e);
         }
@@ -78,7 +78,8 @@ public final class CertificateAuthority {
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                         .addExtension(Extension.authorityKeyIdentifier, false, authorityKeyId)
                         .addExtension(Extension.subjectAlternativeName, false, hostNames);
-                new PemFiles(directory, role.getId()).write(sign(builder, authority.readKey()), keys.getPrivate());
+                new PemFiles(directory, role.getId())
+                        .write(signCertificate(builder, authority.readKey()), keys.getPrivate());
             }
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot create an ECDSA P-256 certificate", e);
@@ -108,7 +109,7 @@ public final class CertificateAuthority {
                         new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
     }
 
-    private static byte[] sign(X509v3CertificateBuilder builder, PrivateKey key)
+    private static byte[] signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
             throws OperatorCreationException, IOException {
         return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key))
                 .getEncoded();

@@ -30,12 +30,12 @@ public final class HostileMeshGenerator {
     private HostileMeshGenerator() {}
 
     /** Returns the same mesh for the same {@code seed}. */
-    public static Mesh generate(long seed) {
-        return generate(seed, false);
+    public static Mesh generateMesh(long seed) {
+        return generateMesh(seed, false);
     }
 
     /** Returns a mesh in which, with {@code hasRaces}, many calls are hedged and many joins are races. */
-    public static Mesh generate(long seed, boolean hasRaces) {
+    public static Mesh generateMesh(long seed, boolean hasRaces) {
         RandomSource random = new RandomSource(seed);
         boolean isFiltered = !random.drawChance(UNFILTERED_PERCENT);
         int maxFailingPercent = random.choose(0, 0, 15, 40);

@@ -43,7 +43,7 @@ public final class RealisticMeshGenerator {
     }
 
     /** Returns the same mesh for the same arguments. */
-    public static Mesh generate(long seed, RealisticMeshOptions options) {
+    public static Mesh generateMesh(long seed, RealisticMeshOptions options) {
         return new RealisticMeshGenerator(seed, options).buildMesh();
     }
 

@@ -72,7 +72,8 @@ public final class CampaignComparer {
     }
 
     /** Compares the campaigns. Reruns come from {@code current}'s stored comparison, or else from {@code source}. */
-    public static Comparison compare(CampaignDirectory baseline, CampaignDirectory current, TraceSource source) {
+    public static Comparison compareCampaigns(
+            CampaignDirectory baseline, CampaignDirectory current, TraceSource source) {
         CampaignComparer comparer = new CampaignComparer(baseline, current);
         List<Rerun> reruns =
                 new ArrayList<>(Comparison.read(current).map(Comparison::reruns).orElse(List.of()));

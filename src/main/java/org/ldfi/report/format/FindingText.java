@@ -5,21 +5,21 @@ import java.util.List;
 import java.util.Locale;
 import org.ldfi.report.Report;
 import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.diagnosis.CauseSentence;
+import org.ldfi.report.diagnosis.Diagnosis;
+import org.ldfi.report.diagnosis.DiagnosisTree;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
-import org.ldfi.report.story.CauseSentence;
-import org.ldfi.report.story.Story;
-import org.ldfi.report.story.StoryTree;
 import org.ldfi.report.text.Formats;
 
 /** A finding as plain text, for the terminal, JUnit failures and Markdown code blocks. */
 public final class FindingText {
     private FindingText() {}
 
-    /** Returns the sentence, the experiment and the story's tree, without control characters. */
-    public static List<String> renderLines(FindingRecord finding, Story story) {
+    /** Returns the sentence, the experiment and the diagnosis's tree, without control characters. */
+    public static List<String> renderLines(FindingRecord finding, Diagnosis diagnosis) {
         List<String> lines = new ArrayList<>();
-        lines.add(CauseSentence.describe(finding));
+        lines.add(CauseSentence.describeCause(finding));
         lines.add("");
         addField(lines, "outcome", finding.kind().getLabel() + ": " + finding.reason());
         List<String> faultIds = finding.faults().size() == 0
@@ -36,7 +36,7 @@ public final class FindingText {
                 formatShare(finding) + " of the sampled requests; this one has "
                         + Formats.formatCount(finding.faultSetCount(), "minimal set"));
         lines.add("");
-        lines.addAll(StoryTree.renderLines(story));
+        lines.addAll(DiagnosisTree.renderLines(diagnosis));
         return lines.stream().map(Formats::sanitizeText).toList();
     }
 

@@ -11,9 +11,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import org.ldfi.report.Report;
+import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StoreJson;
-import org.ldfi.report.story.CauseSentence;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultText;
 import tools.jackson.databind.node.ObjectNode;
@@ -63,7 +63,7 @@ public final class HtmlReport {
                 .addAll(report.getAbsentChanges().stream()
                         .map(change -> StoreJson.MAPPER
                                 .<ObjectNode>valueToTree(change)
-                                .put("sentence", CauseSentence.describe(change.finding())))
+                                .put("sentence", CauseSentence.describeCause(change.finding())))
                         .toList());
         return data;
     }

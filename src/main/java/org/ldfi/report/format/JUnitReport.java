@@ -81,7 +81,7 @@ public final class JUnitReport {
         Element outcome = entry.accepted()
                 ? addElement(testCase, "skipped", "message", acceptance)
                 : addElement(testCase, "failure", "type", finding.kind().getLabel(), "message", entry.sentence());
-        String details = String.join("\n", FindingText.renderLines(finding, entry.story()));
+        String details = String.join("\n", FindingText.renderLines(finding, entry.diagnosis()));
         outcome.setTextContent(toXmlText((details + "\n\n" + finding.replay() + "\n" + acceptance).strip()));
     }
 

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.ldfi.report.Report;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
-import org.ldfi.report.story.CauseSentence;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultText;
 
@@ -87,7 +87,7 @@ public final class MarkdownReport {
         FindingRecord finding = entry.finding();
         lines.addAll(List.of("", "## " + escapeText(finding.id() + " " + entry.title()), ""));
         // No text can end an indented code block, unlike a fenced one.
-        FindingText.renderLines(finding, entry.story()).forEach(line -> lines.add(("    " + line).stripTrailing()));
+        FindingText.renderLines(finding, entry.diagnosis()).forEach(line -> lines.add(("    " + line).stripTrailing()));
         lines.addAll(List.of("", "    " + Formats.sanitizeText(finding.replay())));
     }
 

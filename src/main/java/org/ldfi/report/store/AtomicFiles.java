@@ -11,7 +11,7 @@ public final class AtomicFiles {
 
     public static void write(Path file, SyncedFiles.ContentWriter content) {
         try {
-            SyncedFiles.write(file, content);
+            SyncedFiles.writeFile(file, content);
         } catch (IOException e) {
             throw new InputException(file + ": cannot write the file: " + e, e);
         }

@@ -16,7 +16,7 @@ import org.ldfi.model.TraceNode;
  * @param callCount the {@code rpc} spans in this subtree
  */
 public record RunNode(TraceNode span, CallSite site, List<Fault> faults, List<RunNode> children, int callCount) {
-    /** Deeper spans are omitted. This bounds the recursion here and the nesting of the JSON that holds a story. */
+    /** Deeper spans are omitted. This bounds the recursion here and the nesting of the JSON that holds a diagnosis. */
     private static final int MAX_DEPTH = 200;
 
     /** Indexes the trace that a run of {@code faults} gave. */

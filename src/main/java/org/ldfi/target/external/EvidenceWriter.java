@@ -21,12 +21,12 @@ public final class EvidenceWriter {
 
     /** Returns an answer as one line of JSON, without a line feed. */
     public static String toJson(long id, Evidence evidence) {
-        return encode(json -> writeAnswer(json, id, evidence)).toString(StandardCharsets.UTF_8);
+        return encodeJson(json -> writeAnswer(json, id, evidence)).toString(StandardCharsets.UTF_8);
     }
 
     /** Returns the line that asks a target for one experiment, with its line feed. */
     static byte[] encodeExperiment(long id, Experiment experiment) {
-        ByteArrayOutputStream line = encode(json -> {
+        ByteArrayOutputStream line = encodeJson(json -> {
             json.writeStartObject().writeNumberProperty("id", id).writeNumberProperty("seed", experiment.seed());
             json.writeObjectPropertyStart("request");
             experiment.request().attributes().forEach(json::writeStringProperty);
@@ -128,7 +128,7 @@ public final class EvidenceWriter {
         json.writeEndArray();
     }
 
-    private static ByteArrayOutputStream encode(Consumer<JsonGenerator> writer) {
+    private static ByteArrayOutputStream encodeJson(Consumer<JsonGenerator> writer) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
             writer.accept(json);

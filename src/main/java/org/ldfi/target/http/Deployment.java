@@ -71,7 +71,7 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
     private static InetSocketAddress startProxy(
             ServicesFile file, ProxyServer proxies, InetSocketAddress address, ProxyServer.Route route) {
         try {
-            return proxies.listen(address, route);
+            return proxies.startProxy(address, route);
         } catch (IOException e) {
             throw new InputException(
                     file.sourceName() + ": the proxy of " + route.instance() + " cannot listen on "

@@ -26,7 +26,7 @@ final class CallGraph {
     }
 
     /** Checks the client's call tree, and then the endpoints that the client does not reach. */
-    void check(Caller client) {
+    void checkGraph(Caller client) {
         measureCaller(client);
         callersByEndpoint.keySet().forEach(this::measureEndpoint);
     }

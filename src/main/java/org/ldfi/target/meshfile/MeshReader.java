@@ -36,7 +36,7 @@ final class MeshReader {
                 "telemetry", node -> readTelemetry(node, clientReader, serviceNodes.keySet()), Mesh.Telemetry.NONE);
         List<Mesh.Service> services =
                 serviceNodes.values().stream().map(this::readService).toList();
-        new CallGraph(callersByEndpoint).check(clientReader.getCaller());
+        new CallGraph(callersByEndpoint).checkGraph(clientReader.getCaller());
         return new Mesh(
                 root.readInteger("network_latency_ms", 1, MeshLimits.MAX_NUMBER, Mesh.DEFAULT_NETWORK_LATENCY_MS),
                 entry,

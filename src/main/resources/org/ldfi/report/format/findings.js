@@ -39,7 +39,7 @@ function renderOtherSets(entry) {
 }
 
 function renderFindingBody(entry, result) {
-  const {finding, story, change} = entry;
+  const {finding, diagnosis, change} = entry;
   const attributes = Object.entries(finding.request).map(([key, value]) => createElement('code.chip', {}, `${key}=${value}`));
   return createElement('div.finding-body', {},
     createFieldList([
@@ -54,12 +54,12 @@ function renderFindingBody(entry, result) {
       ['Other sets', finding.fault_set_count > 1 && renderOtherSets(entry)],
       ['Replay', renderCommand(finding.replay)],
     ]),
-    story.limitation && createElement('p.callout', {}, story.limitation),
-    story.root && [
+    diagnosis.limitation && createElement('p.callout', {}, diagnosis.limitation),
+    diagnosis.root && [
       createElement('h3', {}, 'Lineage ', createElement('span.muted', {}, 'what the request relied on, and where the faults cut it')),
-      renderLineage(story),
+      renderLineage(diagnosis),
       createElement('h3', {}, 'Timeline ', createElement('span.muted', {}, 'folded to the spans that explain the failure')),
-      renderTimeline(story),
+      renderTimeline(diagnosis),
     ]);
 }
 

@@ -105,8 +105,8 @@ function renderBox({node, x, y, width, lines}) {
       createSvgElement('text', {x: 22, y: 11}, 'cause')));
 }
 
-function renderLineage(story) {
-  const {boxes, width, height} = layOutGraph(simplifyNode(story.root, true));
+function renderLineage(diagnosis) {
+  const {boxes, width, height} = layOutGraph(simplifyNode(diagnosis.root, true));
   return createElement('div.lineage', {},
     createSvgElement('svg', {
       viewBox: `0 0 ${width} ${height}`,

@@ -34,9 +34,9 @@ function renderSpanName(node, depth) {
       `+${formatCount(node.folded_call_count, 'call')}`));
 }
 
-function renderTimeline(story) {
-  const rows = flattenNodes(story.root, 0);
-  const runs = story.passing_experiment === null ? ['failing'] : ['failing', 'passing'];
+function renderTimeline(diagnosis) {
+  const rows = flattenNodes(diagnosis.root, 0);
+  const runs = diagnosis.passing_experiment === null ? ['failing'] : ['failing', 'passing'];
   const endMs = Math.max(...rows.flatMap(({node}) => runs.map(run => node[run]?.end_ms ?? 0)));
   const titles = {failing: 'Failing run', passing: 'Passing run, without faults'};
   return createElement('div.scroll', {}, createElement('table.timeline', {},

@@ -53,7 +53,7 @@ class CampaignLifecycleTest {
         long id = cluster.submit(defineExample("slow", 2).setExperimentDelayMs(36_000));
         cluster.simulator.runFor(40_000);
 
-        CampaignSummary summary = cluster.call(coordinator -> coordinator.cancel(
+        CampaignSummary summary = cluster.call(coordinator -> coordinator.cancelCampaign(
                         CancelRequest.newBuilder().setCampaignId(id).build()))
                 .getSummary();
 
@@ -112,7 +112,7 @@ class CampaignLifecycleTest {
                 .build();
 
         List<CompletableFuture<ReportReply>> replies = Stream.generate(
-                        () -> leader.getCoordinator().report(request))
+                        () -> leader.getCoordinator().reportResults(request))
                 .limit(130)
                 .toList();
         cluster.simulator.runFor(1_000);

@@ -22,7 +22,7 @@ final class Connection {
         SimulatedCoordinator node = consensus.nodes.get(calledIndex);
         Coordinator coordinator = node.getCoordinator();
         CompletableFuture<T> reply = consensus.network.call(client, node.getProcess(), () -> method.apply(coordinator));
-        Futures.observe(reply, (value, failure) -> {
+        Futures.observeOutcome(reply, (value, failure) -> {
             if (failure != null && nodeIndex == calledIndex) {
                 nodeIndex = (calledIndex + 1) % consensus.nodes.size();
             }
@@ -35,11 +35,11 @@ final class Connection {
         CompletableFuture<T> result = new CompletableFuture<>();
         CompletableFuture<T> attempt = call(method);
         client.schedule(2_000, () -> attempt.cancel(false));
-        Futures.observe(attempt, (value, failure) -> {
+        Futures.observeOutcome(attempt, (value, failure) -> {
             if (failure == null || failure instanceof InputException) {
-                Futures.forward(attempt, result);
+                Futures.forwardOutcome(attempt, result);
             } else {
-                client.schedule(20, () -> Futures.forward(callUntilAnswered(method), result));
+                client.schedule(20, () -> Futures.forwardOutcome(callUntilAnswered(method), result));
             }
         });
         return result;

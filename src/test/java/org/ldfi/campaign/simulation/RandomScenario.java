@@ -88,7 +88,7 @@ final class RandomScenario {
     private SubmitRequest createSubmission(String name) {
         CampaignDefinition.Builder definition = cluster.defineCampaign(
                         name,
-                        HostileMeshGenerator.generate(random.nextInt(1_000_000)),
+                        HostileMeshGenerator.generateMesh(random.nextInt(1_000_000)),
                         simulator.drawElement(List.of(1, 2, 2)),
                         simulator.drawBoolean(0.7) ? SearchOptions.Mode.GUARDED : SearchOptions.Mode.WHOLE_RUN)
                 .setExperimentDelayMs(simulator.drawElement(List.of(0, 0, 100, 700)));
@@ -111,9 +111,9 @@ final class RandomScenario {
 
     private void submitCampaign(SubmitRequest request) {
         CompletableFuture<SubmitReply> submission =
-                cluster.client.callUntilAnswered(coordinator -> coordinator.submit(request));
+                cluster.client.callUntilAnswered(coordinator -> coordinator.submitCampaign(request));
         submissions.add(submission);
-        Futures.observe(submission, (reply, failure) -> scheduleStatus(reply.getCampaignId()));
+        Futures.observeOutcome(submission, (reply, failure) -> scheduleStatus(reply.getCampaignId()));
     }
 
     /** Asks any coordinator, so that deposed leaders are asked too. */
@@ -127,7 +127,7 @@ final class RandomScenario {
                     .build();
             SimulatedCoordinator node = simulator.drawElement(cluster.consensus.nodes);
             Coordinator coordinator = node.getCoordinator();
-            Futures.observe(
+            Futures.observeOutcome(
                     cluster.network.call(
                             cluster.clientProcess, node.getProcess(), () -> coordinator.getStatus(request)),
                     (status, failure) -> {

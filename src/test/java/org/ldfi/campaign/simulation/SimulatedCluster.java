@@ -100,7 +100,7 @@ final class SimulatedCluster {
     long submit(CampaignDefinition.Builder definition) {
         SubmitRequest request =
                 SubmitRequest.newBuilder().setDefinition(definition).build();
-        return call(coordinator -> coordinator.submit(request)).getCampaignId();
+        return call(coordinator -> coordinator.submitCampaign(request)).getCampaignId();
     }
 
     CampaignStatus getStatus(long campaignId) {

@@ -142,7 +142,7 @@ final class SimulatedCoordinator implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<Void> append(ByteString entry) {
+    public CompletableFuture<Void> appendEntry(ByteString entry) {
         assertThat(entry.size()).isLessThanOrEqualTo(MAX_ENTRY_BYTES);
         Append append = new Append(
                 new CommittedEntry(leadingTerm, entry, host, simulator.getTimeMs()), new CompletableFuture<>());
@@ -200,7 +200,8 @@ final class SimulatedCoordinator implements ReplicatedLog {
         }
         if (!consensus.canCommit(this)) {
             if (consensus.appliesBeforeCommit) {
-                coordinator.apply(appliedCount + 1, leadingTerm, append.entry().data());
+                coordinator.applyEntry(
+                        appliedCount + 1, leadingTerm, append.entry().data());
             }
             process.schedule(50, () -> commitAppend(append));
             return;
@@ -236,7 +237,7 @@ final class SimulatedCoordinator implements ReplicatedLog {
     private void applyEntries() {
         while (appliedCount < storedCount) {
             CommittedEntry entry = consensus.committed.get(appliedCount++);
-            coordinator.apply(appliedCount, entry.term(), entry.data());
+            coordinator.applyEntry(appliedCount, entry.term(), entry.data());
         }
     }
 

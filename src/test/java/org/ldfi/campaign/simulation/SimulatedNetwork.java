@@ -57,14 +57,14 @@ final class SimulatedNetwork {
         }
         sendMessage(client, server, () -> {
             CompletableFuture<T> answer = handler.get();
-            Futures.observe(answer, (value, failure) -> {
+            Futures.observeOutcome(answer, (value, failure) -> {
                 if (failure != null
                         && !(failure instanceof UnavailableException || failure instanceof InputException)) {
                     simulator.schedule(0, () -> {
                         throw new AssertionError("a call failed unexpectedly", failure);
                     });
                 }
-                sendMessage(server, client, () -> Futures.forward(answer, reply));
+                sendMessage(server, client, () -> Futures.forwardOutcome(answer, reply));
             });
         });
         return reply;

@@ -53,7 +53,7 @@ final class SimulatedWorker {
 
     void shutdown() {
         SimulatedProcess stopping = process;
-        Futures.observe(worker.shutdown(), (value, failure) -> stopping.kill());
+        Futures.observeOutcome(worker.shutdown(), (value, failure) -> stopping.kill());
     }
 
     private void start() {
@@ -76,21 +76,23 @@ final class SimulatedWorker {
         }
 
         @Override
-        public CompletableFuture<PollReply> poll(PollRequest request) {
-            return connection.call(coordinator -> coordinator.poll(request).thenApply(reply -> {
-                cluster.checker.onPollReply(reply);
-                pollListener.accept(reply);
-                return reply;
-            }));
+        public CompletableFuture<PollReply> pollLeader(PollRequest request) {
+            return connection.call(
+                    coordinator -> coordinator.pollLeader(request).thenApply(reply -> {
+                        cluster.checker.onPollReply(reply);
+                        pollListener.accept(reply);
+                        return reply;
+                    }));
         }
 
         @Override
-        public CompletableFuture<ReportReply> report(ReportRequest request) {
+        public CompletableFuture<ReportReply> reportResults(ReportRequest request) {
             // The checker sees each acknowledgement when it is sent, even if it is then lost.
-            return connection.call(coordinator -> coordinator.report(request).thenApply(reply -> {
-                cluster.checker.onAcknowledged(request, reply);
-                return reply;
-            }));
+            return connection.call(
+                    coordinator -> coordinator.reportResults(request).thenApply(reply -> {
+                        cluster.checker.onAcknowledged(request, reply);
+                        return reply;
+                    }));
         }
 
         @Override
@@ -99,8 +101,8 @@ final class SimulatedWorker {
         }
 
         @Override
-        public CompletableFuture<LeaveReply> leave(LeaveRequest request) {
-            return connection.call(coordinator -> coordinator.leave(request));
+        public CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request) {
+            return connection.call(coordinator -> coordinator.leaveCluster(request));
         }
     }
 }

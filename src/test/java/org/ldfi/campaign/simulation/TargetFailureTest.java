@@ -103,7 +103,7 @@ class TargetFailureTest {
         assertThat(summary.getStopMessage()).contains("failed 3 times", "OutOfMemoryError");
 
         target.behaviour = (run, evidence) -> evidence;
-        cluster.call(coordinator -> coordinator.submit(SubmitRequest.newBuilder()
+        cluster.call(coordinator -> coordinator.submitCampaign(SubmitRequest.newBuilder()
                 .setDefinition(definition)
                 .setResume(true)
                 .build()));

@@ -92,8 +92,8 @@ class ComparisonTest {
     @MethodSource("listSeeds")
     void warmStartFromAnotherMeshGivesTheOraclesAnswer(long seed) {
         Run other = campaigns.runMesh(
-                "other", MeshFile.formatYaml(HostileMeshGenerator.generate(seed + 1)), "--max-faults", 2);
-        String mesh = MeshFile.formatYaml(HostileMeshGenerator.generate(seed));
+                "other", MeshFile.formatYaml(HostileMeshGenerator.generateMesh(seed + 1)), "--max-faults", 2);
+        String mesh = MeshFile.formatYaml(HostileMeshGenerator.generateMesh(seed));
         long maxCrashes = 1 + seed % 2;
 
         Run warm = campaigns.runMesh(

@@ -82,7 +82,7 @@ class ClusterDirectoryTest {
     void aTargetIsFoundByItsNameAlone() throws IOException {
         TargetRegistry registry = new TargetRegistry(directory);
         TargetSpec spec = TargetSpec.Command.of("true", Duration.ofSeconds(1));
-        registry.register("checkout", spec);
+        registry.registerTarget("checkout", spec);
 
         assertThat(registry.findSpec("checkout")).contains(spec);
         assertThat(registry.findSpec("other")).isEmpty();

@@ -60,7 +60,7 @@ class EmbeddedClusterTest {
     void aCampaignGivesTheExpectedSets(SearchOptions.Mode mode) throws IOException {
         try (EmbeddedCluster cluster = EmbeddedCluster.open(directory, 4, PROVIDER)) {
             CampaignClient client = new CampaignClient(cluster.getClient());
-            long id = client.submit(createDefinition(mode).build()).getCampaignId();
+            long id = client.submitCampaign(createDefinition(mode).build()).getCampaignId();
 
             CampaignSummary summary = awaitEnd(client, id);
 
@@ -76,7 +76,8 @@ class EmbeddedClusterTest {
         List<CountedExperiment> before = new ArrayList<>();
         try (EmbeddedCluster cluster = EmbeddedCluster.open(directory, 4, PROVIDER)) {
             CampaignClient client = new CampaignClient(cluster.getClient());
-            long id = client.submit(definition.setMaxExperiments(20).build()).getCampaignId();
+            long id = client.submitCampaign(definition.setMaxExperiments(20).build())
+                    .getCampaignId();
             CampaignSummary summary = awaitEnd(client, id);
             assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
             assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_MAX_EXPERIMENTS);
@@ -130,11 +131,13 @@ class EmbeddedClusterTest {
         };
         try (EmbeddedCluster cluster = EmbeddedCluster.open(directory, 1, target -> () -> hangingTarget)) {
             CampaignClient client = new CampaignClient(cluster.getClient());
-            long id = client.submit(createDefinition(SearchOptions.Mode.GUARDED).build())
+            long id = client.submitCampaign(
+                            createDefinition(SearchOptions.Mode.GUARDED).build())
                     .getCampaignId();
             started.await();
 
-            assertThat(client.cancel(id).getSummary().getExperimentCount()).isZero();
+            assertThat(client.cancelCampaign(id).getSummary().getExperimentCount())
+                    .isZero();
             assertThat(closed.await(60, TimeUnit.SECONDS)).isTrue();
         }
     }
@@ -144,7 +147,7 @@ class EmbeddedClusterTest {
         Emulator emulator = new Emulator(Meshes.createFanOut(20));
         try (EmbeddedCluster cluster = EmbeddedCluster.open(directory, 4, target -> () -> emulator)) {
             CampaignClient client = new CampaignClient(cluster.getClient());
-            long id = client.submit(Definitions.createDefinition(
+            long id = client.submitCampaign(Definitions.createDefinition(
                                     "large", 3, List.of(Request.EMPTY), SearchOptions.Mode.WHOLE_RUN)
                             .build())
                     .getCampaignId();
@@ -152,7 +155,7 @@ class EmbeddedClusterTest {
             List<Experiment> experiments = new ArrayList<>();
             client.exportExperiments(id, counted -> experiments.add(counted.experiment()));
             ExportReply firstPage = cluster.getClient()
-                    .export(ExportRequest.newBuilder()
+                    .exportPage(ExportRequest.newBuilder()
                             .setCampaignId(id)
                             .setSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
                             .build())
@@ -175,7 +178,7 @@ class EmbeddedClusterTest {
                 LocalWorker worker = new LocalWorker(new WorkerOptions("recorded", 8, Map.of()), recorder, PROVIDER)) {
             CampaignClient client = new CampaignClient(cluster.getClient());
             await().until(() -> client.getClusterStatus().getLiveWorkerCount() == 2);
-            long id = client.submit(
+            long id = client.submitCampaign(
                             createDefinition(SearchOptions.Mode.WHOLE_RUN).build())
                     .getCampaignId();
             awaitEnd(client, id);

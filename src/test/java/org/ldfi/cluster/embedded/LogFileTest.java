@@ -29,7 +29,7 @@ class LogFileTest {
             Files.write(getPath(), Arrays.copyOf(bytes, length));
             List<String> recovered = new ArrayList<>();
             try (LogFile file = LogFile.open(getPath(), payload -> recovered.add(payload.toStringUtf8()))) {
-                file.append(ByteString.copyFromUtf8("new"));
+                file.appendRecord(ByteString.copyFromUtf8("new"));
             }
 
             assertThat(recovered).isEqualTo(PAYLOADS.subList(0, recovered.size()));
@@ -77,7 +77,7 @@ class LogFileTest {
     private byte[] writeLog() throws IOException {
         try (LogFile file = LogFile.open(getPath(), payload -> {})) {
             for (String payload : PAYLOADS) {
-                file.append(ByteString.copyFromUtf8(payload));
+                file.appendRecord(ByteString.copyFromUtf8(payload));
             }
         }
         return Files.readAllBytes(getPath());

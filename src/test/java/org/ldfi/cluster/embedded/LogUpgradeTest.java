@@ -219,7 +219,7 @@ class LogUpgradeTest {
         }
         try (LogFile file =
                 LogFile.open(Files.createDirectory(directory.resolve(name)).resolve("log"), payload -> {})) {
-            file.append(group.build().toByteString());
+            file.appendRecord(group.build().toByteString());
         }
         return experiments.stream().distinct().toList();
     }

@@ -19,7 +19,7 @@ class JvmSizingTest {
         "4096, 0, 1, 8"
     })
     void everyHeapAtItsLimitFitsTheMachine(long memoryMib, int coordinatorCount, int workerCount, int slots) {
-        JvmSizing sizing = JvmSizing.fit(memoryMib, coordinatorCount, workerCount, slots);
+        JvmSizing sizing = JvmSizing.fitNodes(memoryMib, coordinatorCount, workerCount, slots);
 
         assertThat(sizing.workerHeapMib()).isGreaterThanOrEqualTo(128);
         assertThat(sizing.coordinatorHeapMib()).isGreaterThanOrEqualTo(1024);
@@ -39,9 +39,9 @@ class JvmSizingTest {
 
     @Test
     void aRefusalSaysHowManyWorkersFit() {
-        assertThatThrownBy(() -> JvmSizing.fit(24_576, 3, 200, 1))
+        assertThatThrownBy(() -> JvmSizing.fitNodes(24_576, 3, 200, 1))
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining("enough for 65 workers");
-        assertThat(JvmSizing.fit(24_576, 3, 65, 1).workerHeapMib()).isEqualTo(128);
+        assertThat(JvmSizing.fitNodes(24_576, 3, 65, 1).workerHeapMib()).isEqualTo(128);
     }
 }

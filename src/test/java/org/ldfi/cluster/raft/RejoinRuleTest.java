@@ -43,7 +43,7 @@ class RejoinRuleTest {
             List<NodeState> answers = nodes.stream()
                     .filter(node -> !node.equals(self) && random.nextInt(5) > 0)
                     .toList();
-            Decision decision = new RejoinRule(listNames(count), self, answers).decide();
+            Decision decision = new RejoinRule(listNames(count), self, answers).decideRejoin();
             if (!(decision instanceof Wait)) {
                 startCount++;
                 NodeState log = decision instanceof Copy copy ? copy.source() : self;
@@ -69,7 +69,7 @@ class RejoinRuleTest {
             if (lostIndexes.contains(index)) {
                 node = random.nextBoolean() ? createEmpty(index) : createRestarted(index, 4, random.nextInt(95));
             } else if (random.nextInt(4) > 0) {
-                node = activate(node, index == 0 || index == holderCount);
+                node = activateNode(node, index == 0 || index == holderCount);
             }
             nodes.add(node);
         }
@@ -82,31 +82,32 @@ class RejoinRuleTest {
         NodeState ahead = createRestarted(1, 7, 5);
         NodeState empty = createEmpty(2);
 
-        assertThat(decide(ahead, behind, empty)).isEqualTo(new Keep(8));
-        assertThat(decide(behind, ahead, empty)).isInstanceOf(Wait.class);
-        assertThat(decide(empty, activate(ahead, false), behind)).isEqualTo(new Copy(activate(ahead, false), 8));
+        assertThat(decideRejoin(ahead, behind, empty)).isEqualTo(new Keep(8));
+        assertThat(decideRejoin(behind, ahead, empty)).isInstanceOf(Wait.class);
+        assertThat(decideRejoin(empty, activateNode(ahead, false), behind))
+                .isEqualTo(new Copy(activateNode(ahead, false), 8));
     }
 
     @Test
     void oneOfFiveRejoinsWhileAnotherIsDownOnlyIfTheLeaderAnswers() {
         NodeState self = createEmpty(0);
         List<NodeState> answers = new ArrayList<>(IntStream.of(1, 2, 3)
-                .mapToObj(index -> activate(createRestarted(index, 5, 50), false))
+                .mapToObj(index -> activateNode(createRestarted(index, 5, 50), false))
                 .toList());
-        assertThat(new RejoinRule(listNames(5), self, answers).decide()).isInstanceOf(Wait.class);
+        assertThat(new RejoinRule(listNames(5), self, answers).decideRejoin()).isInstanceOf(Wait.class);
 
-        answers.set(2, activate(answers.get(2), true));
-        assertThat(new RejoinRule(listNames(5), self, answers).decide()).isEqualTo(new Copy(answers.get(2), 5));
+        answers.set(2, activateNode(answers.get(2), true));
+        assertThat(new RejoinRule(listNames(5), self, answers).decideRejoin()).isEqualTo(new Copy(answers.get(2), 5));
     }
 
     @Test
     void onlyTheFirstCoordinatorCreatesALogAndNeverOverADamagedOne() {
         NodeState damaged = createEmpty(2).toBuilder().setDamaged(true).build();
 
-        assertThat(decide(createEmpty(0), createEmpty(1), createEmpty(2))).isInstanceOf(StartEpoch.class);
-        assertThat(decide(createEmpty(1), createEmpty(0), createEmpty(2))).isInstanceOf(Wait.class);
-        assertThat(decide(createEmpty(0), createEmpty(1))).isInstanceOf(Wait.class);
-        assertThat(decide(createEmpty(0), createEmpty(1), damaged)).isInstanceOf(Wait.class);
+        assertThat(decideRejoin(createEmpty(0), createEmpty(1), createEmpty(2))).isInstanceOf(StartEpoch.class);
+        assertThat(decideRejoin(createEmpty(1), createEmpty(0), createEmpty(2))).isInstanceOf(Wait.class);
+        assertThat(decideRejoin(createEmpty(0), createEmpty(1))).isInstanceOf(Wait.class);
+        assertThat(decideRejoin(createEmpty(0), createEmpty(1), damaged)).isInstanceOf(Wait.class);
     }
 
     @Test
@@ -114,7 +115,7 @@ class RejoinRuleTest {
         NodeState survivor = createRestarted(2, 3, 40);
         RejoinRule rule = new RejoinRule(listNames(3), survivor, List.of(createEmpty(0), createEmpty(1)));
 
-        assertThat(((Wait) rule.decide()).blocker().getRemedy()).contains("cluster recover");
+        assertThat(((Wait) rule.decideRejoin()).blocker().getRemedy()).contains("cluster recover");
         assertThat(rule.decideRecovery(RecoverRequest.newBuilder()
                         .setEpochNumber(9)
                         .setSource("node-2")
@@ -124,38 +125,38 @@ class RejoinRuleTest {
 
     @Test
     void anAnswerWithAnotherMembershipDoesNotCount() {
-        NodeState moved = activate(createRestarted(2, 3, 40), true).toBuilder()
+        NodeState moved = activateNode(createRestarted(2, 3, 40), true).toBuilder()
                 .setMembership("other")
                 .build();
 
-        assertThat(decide(createRestarted(0, 3, 40), createRestarted(1, 3, 40), moved))
+        assertThat(decideRejoin(createRestarted(0, 3, 40), createRestarted(1, 3, 40), moved))
                 .isInstanceOf(Wait.class);
     }
 
     @Test
     void afterAnUpgradeOneMostAdvancedLogStartsAnEpochAndEqualLogsCopyIt() {
-        NodeState lagging = upgrade(createRestarted(0, 4, 39));
-        NodeState source = upgrade(createRestarted(1, 4, 40));
-        NodeState equal = upgrade(createRestarted(2, 4, 40));
-        NodeState started = activate(source, false).toBuilder()
+        NodeState lagging = upgradeNode(createRestarted(0, 4, 39));
+        NodeState source = upgradeNode(createRestarted(1, 4, 40));
+        NodeState equal = upgradeNode(createRestarted(2, 4, 40));
+        NodeState started = activateNode(source, false).toBuilder()
                 .setEpoch(Epoch.newBuilder()
                         .setNumber(8)
                         .setStart(source.getLastEntry())
                         .setSearchVersion(source.getSearchVersion()))
                 .build();
 
-        assertThat(decide(source, lagging, equal)).isEqualTo(new StartEpoch(8, 4));
-        assertThat(decide(lagging, source, equal)).isInstanceOf(Wait.class);
-        assertThat(decide(equal, source, lagging)).isInstanceOf(Wait.class);
-        assertThat(decide(equal, started, lagging)).isEqualTo(new Copy(started, 4));
+        assertThat(decideRejoin(source, lagging, equal)).isEqualTo(new StartEpoch(8, 4));
+        assertThat(decideRejoin(lagging, source, equal)).isInstanceOf(Wait.class);
+        assertThat(decideRejoin(equal, source, lagging)).isInstanceOf(Wait.class);
+        assertThat(decideRejoin(equal, started, lagging)).isEqualTo(new Copy(started, 4));
     }
 
     @Test
     void anUpgradedCoordinatorDoesNotJoinALeaderOfTheOldVersion() {
-        Decision decision = decide(
-                upgrade(createRestarted(0, 3, 40)),
-                activate(createRestarted(1, 3, 40), true),
-                activate(createRestarted(2, 3, 40), false));
+        Decision decision = decideRejoin(
+                upgradeNode(createRestarted(0, 3, 40)),
+                activateNode(createRestarted(1, 3, 40), true),
+                activateNode(createRestarted(2, 3, 40), false));
 
         assertThat(((Wait) decision).blocker().getReason())
                 .contains("version of ldfi differs from that of node-1, node-2");
@@ -171,20 +172,20 @@ class RejoinRuleTest {
                 .build();
         NodeState used =
                 restored.toBuilder().setLastEntry(LogPositions.of(3, 11)).build();
-        NodeState leader = activate(createRestarted(1, 4, 40), true);
-        NodeState follower = activate(createRestarted(2, 4, 40), false);
+        NodeState leader = activateNode(createRestarted(1, 4, 40), true);
+        NodeState follower = activateNode(createRestarted(2, 4, 40), false);
 
-        assertThat(((Wait) decide(restored, leader, follower)).blocker().getReason())
+        assertThat(((Wait) decideRejoin(restored, leader, follower)).blocker().getReason())
                 .contains("restored backup is not in use");
-        assertThat(decide(used, leader, follower)).isEqualTo(new Copy(leader, 4));
+        assertThat(decideRejoin(used, leader, follower)).isEqualTo(new Copy(leader, 4));
     }
 
-    private static NodeState upgrade(NodeState node) {
+    private static NodeState upgradeNode(NodeState node) {
         return node.toBuilder().setSearchVersion(2).build();
     }
 
-    private static Decision decide(NodeState self, NodeState... answers) {
-        return new RejoinRule(listNames(3), self, List.of(answers)).decide();
+    private static Decision decideRejoin(NodeState self, NodeState... answers) {
+        return new RejoinRule(listNames(3), self, List.of(answers)).decideRejoin();
     }
 
     private static List<String> listNames(int count) {
@@ -207,7 +208,7 @@ class RejoinRuleTest {
                 .build();
     }
 
-    private static NodeState activate(NodeState node, boolean isLeader) {
+    private static NodeState activateNode(NodeState node, boolean isLeader) {
         return node.toBuilder().setPhase(Phase.PHASE_ACTIVE).setLeader(isLeader).build();
     }
 }

@@ -38,7 +38,7 @@ class LogStoreTest {
     @BeforeEach
     void writeLog() throws IOException {
         store = new LogStore(directory, createConfig("first"));
-        store.replace(createParts(15).iterator(), last -> EPOCH, false);
+        store.replaceLog(createParts(15).iterator(), last -> EPOCH, false);
     }
 
     @AfterEach
@@ -50,7 +50,7 @@ class LogStoreTest {
     void aCopyAndItsTermAreReadBack() throws IOException {
         store.prepareStart(EPOCH, 9, "node");
 
-        assertThat(store.inspect()).isEqualTo(new LogStore.Content(EPOCH, 9, LogPositions.of(3, 15)));
+        assertThat(store.inspectLog()).isEqualTo(new LogStore.Content(EPOCH, 9, LogPositions.of(3, 15)));
     }
 
     @Test
@@ -66,10 +66,10 @@ class LogStoreTest {
             int intactLength = Arrays.mismatch(content, preallocated);
             long expectedIndex = 10 + Math.max(0, intactLength - headerBytes) / entryBytes;
 
-            assertThat(store.inspect().lastEntry().getIndex())
+            assertThat(store.inspectLog().lastEntry().getIndex())
                     .as("length %d", length)
                     .isEqualTo(expectedIndex);
-            assertThat(store.inspect().lastEntry().getIndex())
+            assertThat(store.inspectLog().lastEntry().getIndex())
                     .as("after the repair")
                     .isEqualTo(expectedIndex);
         }
@@ -84,12 +84,12 @@ class LogStoreTest {
             flipped[content.length - 2] ^= 1;
             for (byte[] damaged : List.of(flipped, Arrays.copyOf(content, content.length - 1))) {
                 Files.write(file, damaged);
-                assertThatThrownBy(store::inspect).as(name).isInstanceOf(DamagedLogException.class);
+                assertThatThrownBy(store::inspectLog).as(name).isInstanceOf(DamagedLogException.class);
             }
             Files.write(file, content);
         }
         Files.delete(findFile("snapshot.2_10"));
-        assertThatThrownBy(store::inspect).hasMessageContaining("lacks entry 0");
+        assertThatThrownBy(store::inspectLog).hasMessageContaining("lacks entry 0");
     }
 
     @Test
@@ -97,9 +97,9 @@ class LogStoreTest {
         List<LogPart> parts = createParts(20);
         parts.remove(5);
 
-        assertThatThrownBy(() -> store.replace(parts.iterator(), last -> EPOCH, false))
+        assertThatThrownBy(() -> store.replaceLog(parts.iterator(), last -> EPOCH, false))
                 .isInstanceOf(DamagedLogException.class);
-        assertThat(store.inspect().lastEntry()).isEqualTo(LogPositions.of(3, 15));
+        assertThat(store.inspectLog().lastEntry()).isEqualTo(LogPositions.of(3, 15));
     }
 
     @Test
@@ -107,7 +107,7 @@ class LogStoreTest {
         TestCluster.copyTree(directory.resolve("log"), directory.resolve("log.ready"));
         Files.delete(directory.resolve("log/header"));
 
-        assertThat(store.inspect().lastEntry()).isEqualTo(LogPositions.of(3, 15));
+        assertThat(store.inspectLog().lastEntry()).isEqualTo(LogPositions.of(3, 15));
     }
 
     @Test
@@ -115,7 +115,7 @@ class LogStoreTest {
         store.close();
         store = new LogStore(directory, createConfig("second"));
 
-        assertThatThrownBy(store::inspect)
+        assertThatThrownBy(store::inspectLog)
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining("belongs to cluster first");
     }

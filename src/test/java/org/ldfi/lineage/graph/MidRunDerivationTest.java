@@ -56,7 +56,7 @@ class MidRunDerivationTest {
     @Test
     void runWithDeathsAndRacesDerivesFromItsOwnEvidenceAndNeverWronglyFromOthers() {
         for (long seed = 0; seed < 400; seed++) {
-            Mesh mesh = HostileMeshGenerator.generate(seed, true);
+            Mesh mesh = HostileMeshGenerator.generateMesh(seed, true);
             SplittableRandom random = new SplittableRandom(seed);
             LineageGraph graph = new LineageGraph(ALL_KINDS);
             graph.mergeFragment(Fragment.getDefaultInstance());

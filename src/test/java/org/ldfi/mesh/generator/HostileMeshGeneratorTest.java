@@ -62,9 +62,9 @@ class HostileMeshGeneratorTest {
 
     @Test
     void seedDeterminesTheMesh() {
-        assertThat(HostileMeshGenerator.generate(7))
-                .isEqualTo(HostileMeshGenerator.generate(7))
-                .isNotEqualTo(HostileMeshGenerator.generate(8));
+        assertThat(HostileMeshGenerator.generateMesh(7))
+                .isEqualTo(HostileMeshGenerator.generateMesh(7))
+                .isNotEqualTo(HostileMeshGenerator.generateMesh(8));
     }
 
     @Test
@@ -77,7 +77,7 @@ class HostileMeshGeneratorTest {
 
     private static String formatMeshes(boolean hasRaces) {
         return LongStream.range(0, 100)
-                .mapToObj(seed -> MeshFile.formatJson(HostileMeshGenerator.generate(seed, hasRaces)))
+                .mapToObj(seed -> MeshFile.formatJson(HostileMeshGenerator.generateMesh(seed, hasRaces)))
                 .collect(Collectors.joining());
     }
 
@@ -85,7 +85,7 @@ class HostileMeshGeneratorTest {
     void everyHostileBehaviourOccursInAtLeastOnePercentOfTheMeshes() {
         Map<String, Integer> meshCounts = new HashMap<>();
         for (long seed = 0; seed < MESH_COUNT; seed++) {
-            Mesh mesh = HostileMeshGenerator.generate(seed);
+            Mesh mesh = HostileMeshGenerator.generateMesh(seed);
             Set<String> behaviours = new HashSet<>();
             observeMesh(mesh, new SplittableRandom(seed), (name, isPresent) -> {
                 meshCounts.putIfAbsent(name, 0);
@@ -196,7 +196,7 @@ class HostileMeshGeneratorTest {
     void mostMeshesPassWithoutFaultsAndFailingSetsHaveEverySize() {
         List<List<Integer>> sizesByMesh = LongStream.range(0, 100)
                 .parallel()
-                .mapToObj(HostileMeshGenerator::generate)
+                .mapToObj(HostileMeshGenerator::generateMesh)
                 .map(mesh -> new ExhaustiveSearch(
                                 () -> new Emulator(mesh), EvidenceChecker::judgeRun, FaultFilter.DEFAULT, 3, 3, 1)
                         .findFailingSets(1, mesh.requests().get(0)).failingSets().stream()

@@ -28,7 +28,7 @@ class RealisticMeshGeneratorTest {
     @EnumSource
     void meshHasTheRequestedSizeAndShape(Shape shape) {
         RealisticMeshOptions options = shape.createOptions(180, 5000, 50, RealisticMeshOptions.MAX_DEFECT_COUNT);
-        Mesh mesh = RealisticMeshGenerator.generate(1, options);
+        Mesh mesh = RealisticMeshGenerator.generateMesh(1, options);
 
         MeshRun run = MeshRun.runTarget(new Emulator(mesh), mesh.requests().get(0), FaultSet.EMPTY);
 
@@ -53,7 +53,7 @@ class RealisticMeshGeneratorTest {
     void meshWithoutDefectsToleratesThreeFaults(Shape shape) {
         SplittableRandom random = new SplittableRandom(1);
         for (long seed = 0; seed < 5; seed++) {
-            Mesh mesh = RealisticMeshGenerator.generate(seed, shape.createOptions(45, 300, 1, 0));
+            Mesh mesh = RealisticMeshGenerator.generateMesh(seed, shape.createOptions(45, 300, 1, 0));
             Emulator emulator = new Emulator(mesh);
             for (int chain = 0; chain < 60; chain++) {
                 assertThat(MeshRun.runRandomChain(emulator, mesh.requests().get(0), FaultKind.DEFAULTS, 3, random))
@@ -65,7 +65,7 @@ class RealisticMeshGeneratorTest {
 
     @Test
     void everyPlantedDefectHasAFailingSet() {
-        Mesh mesh = RealisticMeshGenerator.generate(
+        Mesh mesh = RealisticMeshGenerator.generateMesh(
                 1, Shape.BALANCED.createOptions(27, 135, 1, RealisticMeshOptions.MAX_DEFECT_COUNT));
         Emulator emulator = new Emulator(mesh);
         for (Defect defect : Defect.values()) {

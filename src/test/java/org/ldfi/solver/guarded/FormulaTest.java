@@ -35,7 +35,7 @@ class FormulaTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void minimalSolutionsAreTheMinimalFailingSets(long seed) throws TimeoutException {
-        Mesh mesh = HostileMeshGenerator.generate(seed);
+        Mesh mesh = HostileMeshGenerator.generateMesh(seed);
         SearchOptions options = new OptionsBuilder(mesh.requests(), MAX_FAULTS)
                 .setMaxCrashes(seed % 4 == 0 ? 1 : MAX_FAULTS)
                 .build();

@@ -39,7 +39,7 @@ class JobBatchTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void dividedJobsReportEachFailingSetOnce(long seed) {
-        Mesh mesh = HostileMeshGenerator.generate(seed);
+        Mesh mesh = HostileMeshGenerator.generateMesh(seed);
         SearchOptions options = new OptionsBuilder(mesh.requests(), 3).build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
         Emulator emulator = new Emulator(mesh);

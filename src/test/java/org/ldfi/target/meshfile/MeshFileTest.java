@@ -204,7 +204,7 @@ class MeshFileTest {
     @Test
     void writtenMeshesMatchTheSchemaAndReadBackEqual() throws IOException {
         for (int seed = 0; seed < 200; seed++) {
-            Mesh mesh = HostileMeshGenerator.generate(seed, seed % 2 == 1);
+            Mesh mesh = HostileMeshGenerator.generateMesh(seed, seed % 2 == 1);
 
             assertThat(MeshFile.parse(MeshFile.formatYaml(mesh), "yaml")).isEqualTo(mesh);
             assertThat(MeshFile.parse(MeshFile.formatJson(mesh), "json")).isEqualTo(mesh);

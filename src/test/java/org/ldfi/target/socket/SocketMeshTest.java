@@ -112,7 +112,7 @@ class SocketMeshTest {
         LongStream.range(0, 100).parallel().forEach(seed -> {
             Mesh mesh = seed == 0
                     ? MeshFile.read(Path.of("examples/playback-small.yaml"))
-                    : HostileMeshGenerator.generate(seed, seed % 2 == 1);
+                    : HostileMeshGenerator.generateMesh(seed, seed % 2 == 1);
             Emulator emulator = new Emulator(mesh);
             SplittableRandom random = new SplittableRandom(seed);
             try (Target target = openTarget(mesh)) {

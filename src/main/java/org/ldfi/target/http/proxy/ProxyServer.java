@@ -29,7 +29,7 @@ public final class ProxyServer implements AutoCloseable {
     }
 
     /** Starts the proxy of one instance, and returns its address. Port 0 selects a free port. */
-    public InetSocketAddress listen(InetSocketAddress address, Route route) throws IOException {
+    public InetSocketAddress startProxy(InetSocketAddress address, Route route) throws IOException {
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoop)
                 .channel(NioServerSocketChannel.class)

@@ -39,7 +39,7 @@ class ProxyServerTest {
     void connectCaller() throws IOException {
         instance = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
         ProxiedService service = new ProxiedService("a", false, false, List.of(), List.of());
-        InetSocketAddress address = proxies.listen(
+        InetSocketAddress address = proxies.startProxy(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new ProxyServer.Route(service, "a.0", (InetSocketAddress) instance.getLocalSocketAddress()));
         caller = new Socket(address.getAddress(), address.getPort());

@@ -17,7 +17,7 @@ import org.ldfi.model.TargetException;
 import org.ldfi.model.TraceNode;
 
 /** Ways for a target to break a promise. A wrapped target stays deterministic, so the oracle gives its true answer. */
-public enum Lie {
+public enum PromiseViolation {
     /** Counter additions leave no span, while the tests that see them do. */
     HIDDEN_ADDITIONS,
     /** Retry budgets, circuit breakers and counter conditions leave no span at all. */
@@ -41,7 +41,7 @@ public enum Lie {
 
     private static final int FAULT_PERIOD = 6;
 
-    /** Returns {@code target} with this lie. {@code seed} chooses the spans and faults. */
+    /** Returns {@code target} with this violation. {@code seed} chooses the spans and faults. */
     public Target wrapTarget(Target target, long seed) {
         return experiment -> {
             Predicate<Fault> isChosen = fault -> EvidenceEdits.isChosen(fault.getId(), seed, FAULT_PERIOD);

@@ -1,4 +1,4 @@
-package org.ldfi.report.story;
+package org.ldfi.report.diagnosis;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -13,23 +13,23 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
-import org.ldfi.report.story.Story.Kind;
-import org.ldfi.report.story.Story.Node;
-import org.ldfi.report.story.Story.Observation;
+import org.ldfi.report.diagnosis.Diagnosis.Kind;
+import org.ldfi.report.diagnosis.Diagnosis.Node;
+import org.ldfi.report.diagnosis.Diagnosis.Observation;
 import org.ldfi.report.trace.RunNode;
 
-/** Turns a causal slice into a story's tree, omitting the spans that only repeat their parent or child. */
-final class StoryBuilder {
+/** Turns a causal slice into a diagnosis's tree, omitting the spans that only repeat their parent or child. */
+final class DiagnosisBuilder {
     private final Set<AlignedNode> selectedNodes;
     private final AlignedNode origin;
 
-    private StoryBuilder(Set<AlignedNode> selectedNodes, AlignedNode origin) {
+    private DiagnosisBuilder(Set<AlignedNode> selectedNodes, AlignedNode origin) {
         this.selectedNodes = selectedNodes;
         this.origin = origin;
     }
 
     static Node buildTree(RunNode failingRoot, @Nullable RunNode passingRoot, FaultSet faults) {
-        AlignedNode root = AlignedNode.align(failingRoot, passingRoot);
+        AlignedNode root = AlignedNode.alignNodes(failingRoot, passingRoot);
         AlignedNode origin = root;
         for (TraceNode span : FailurePath.traceFailure(failingRoot.span()).nodes()) {
             origin = origin.children.stream()
@@ -37,14 +37,14 @@ final class StoryBuilder {
                     .findFirst()
                     .orElse(origin);
         }
-        Set<AlignedNode> selectedNodes = CausalSlice.select(root, origin, faults);
+        Set<AlignedNode> selectedNodes = CausalSlice.selectNodes(root, origin, faults);
         // If every attempt of a call failed, the cause is the step that made them, and not its last attempt.
         AlignedNode step = origin.parent;
         boolean isStepOrigin = origin.getSpan().getKind() instanceof SpanKind.Rpc
                 && step != null
                 && step.parent != null
                 && !step.isHandler();
-        StoryBuilder builder = new StoryBuilder(selectedNodes, isStepOrigin && step != null ? step : origin);
+        DiagnosisBuilder builder = new DiagnosisBuilder(selectedNodes, isStepOrigin && step != null ? step : origin);
         return builder.buildNode(root, List.of(root));
     }
 

@@ -20,13 +20,13 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.mesh.generator.HostileMeshGenerator;
 import org.ldfi.model.Outcome;
-import org.ldfi.report.StoryFile;
+import org.ldfi.report.DiagnosisFile;
+import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.story.Story;
 import org.ldfi.target.meshfile.MeshFile;
 
-class StoryTest {
+class DiagnosisTest {
     private Campaigns campaigns;
 
     @BeforeEach
@@ -84,7 +84,7 @@ class StoryTest {
     }
 
     @Test
-    void failureWithoutFaultsHasAStoryWithoutAPassingRun() {
+    void failureWithoutFaultsHasADiagnosisWithoutAPassingRun() {
         Run run = campaigns.runMesh("out", """
                 version: 1
                 entry: {call: front.get}
@@ -123,7 +123,7 @@ class StoryTest {
         Run run = campaigns.runMarkupTarget("out");
         String log = readText(campaigns.getTargetLog());
         String id = run.readResult().findings().get(0).id();
-        Files.delete(run.path().resolve("stories.json"));
+        Files.delete(run.path().resolve("diagnoses.json"));
 
         CommandResult show = execute("show", run.path(), id);
 
@@ -135,36 +135,36 @@ class StoryTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void everyStoryOfAHostileMeshShowsEachFaultAndAtMostOneCause(long seed) {
-        String mesh = MeshFile.formatYaml(HostileMeshGenerator.generate(seed, true));
+    void everyDiagnosisOfAHostileMeshShowsEachFaultAndAtMostOneCause(long seed) {
+        String mesh = MeshFile.formatYaml(HostileMeshGenerator.generateMesh(seed, true));
         String kinds =
                 seed % 2 == 0 ? "crash,drop-request,drop-response" : "outage,partition,crash-during,crash-before";
 
         Run run = campaigns.runMesh("out", mesh, "--max-faults", 2, "--search", "whole-run", "--fault-kinds", kinds);
 
-        StoryFile stories = StoryFile.read(CampaignDirectory.open(run.path()));
+        DiagnosisFile diagnoses = DiagnosisFile.read(CampaignDirectory.open(run.path()));
         for (FindingRecord finding : run.readResult().findings()) {
-            List<Story.Node> nodes = new ArrayList<>();
-            Story story = stories.findStory(finding).orElseThrow();
-            collectNodes(story.root(), nodes);
-            if (story.limitation().contains("lacks the span")) {
+            List<Diagnosis.Node> nodes = new ArrayList<>();
+            Diagnosis diagnosis = diagnoses.findDiagnosis(finding).orElseThrow();
+            collectNodes(diagnosis.root(), nodes);
+            if (diagnosis.limitation().contains("lacks the span")) {
                 assertThat(finding.kind()).isEqualTo(Outcome.MISSING_EVIDENCE);
             } else {
                 assertThat(nodes.stream()
                                 .flatMap(node -> node.faults().stream())
                                 .distinct())
-                        .as("the faults in the story of %s", finding.id())
+                        .as("the faults in the diagnosis of %s", finding.id())
                         .containsExactlyInAnyOrderElementsOf(finding.faults().getIds());
             }
-            assertThat(nodes).filteredOn(Story.Node::origin).hasSizeLessThanOrEqualTo(1);
+            assertThat(nodes).filteredOn(Diagnosis.Node::origin).hasSizeLessThanOrEqualTo(1);
         }
     }
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("ldfi.storySeedCount", 30));
+        return LongStream.range(0, Long.getLong("ldfi.diagnosisSeedCount", 30));
     }
 
-    private static void collectNodes(Story.Node node, List<Story.Node> nodes) {
+    private static void collectNodes(Diagnosis.Node node, List<Diagnosis.Node> nodes) {
         nodes.add(node);
         node.children().forEach(child -> collectNodes(child, nodes));
     }

@@ -1,4 +1,4 @@
-package org.ldfi.report.story;
+package org.ldfi.report.diagnosis;
 
 import java.util.List;
 import java.util.Set;
@@ -12,16 +12,16 @@ import org.ldfi.model.Experiment;
  *
  * @param passingExperiment the run that the nodes' {@code passing} observations come from, if there is one
  * @param root null if the failing run's trace is unavailable
- * @param limitation what the story lacks and why; empty if it is whole
+ * @param limitation what the diagnosis lacks and why; empty if it is whole
  */
-public record Story(
+public record Diagnosis(
         @Nullable Experiment passingExperiment, @Nullable Node root, String limitation) {
 
-    public static Story withoutTrace(String limitation) {
-        return new Story(null, null, limitation);
+    public static Diagnosis withoutTrace(String limitation) {
+        return new Diagnosis(null, null, limitation);
     }
 
-    /** Returns the services whose counter additions the story shows. */
+    /** Returns the services whose counter additions the diagnosis shows. */
     public Set<String> findCountingServices() {
         Set<String> services = new TreeSet<>();
         if (root != null) {

@@ -1,4 +1,4 @@
-package org.ldfi.report.story;
+package org.ldfi.report.diagnosis;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,7 +50,7 @@ final class AlignedNode {
         }
     }
 
-    static AlignedNode align(RunNode failingRoot, @Nullable RunNode passingRoot) {
+    static AlignedNode alignNodes(RunNode failingRoot, @Nullable RunNode passingRoot) {
         return new AlignedNode(null, failingRoot, passingRoot, true);
     }
 

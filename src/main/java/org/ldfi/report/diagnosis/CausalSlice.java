@@ -1,4 +1,4 @@
-package org.ldfi.report.story;
+package org.ldfi.report.diagnosis;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ final class CausalSlice {
     }
 
     /** Returns the selected nodes, which include {@code origin}, each injected fault, and all their ancestors. */
-    static Set<AlignedNode> select(AlignedNode root, AlignedNode origin, FaultSet faults) {
+    static Set<AlignedNode> selectNodes(AlignedNode root, AlignedNode origin, FaultSet faults) {
         CausalSlice slice = new CausalSlice(root);
         slice.explainResult(origin);
         for (Fault fault : faults.faults()) {

@@ -1,4 +1,4 @@
-package org.ldfi.report.story;
+package org.ldfi.report.diagnosis;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,28 +22,29 @@ import org.ldfi.report.trace.RunNode;
 import org.ldfi.report.trace.Trace;
 import org.ldfi.report.trace.TraceSource;
 
-/** Builds stories from one failing trace for each finding and one fault-free trace for each of their requests. */
-public final class Stories {
-    private Stories() {}
+/** Builds diagnoses from one failing trace for each finding and one fault-free trace for each of their requests. */
+public final class Diagnoses {
+    private Diagnoses() {}
 
     /**
-     * Returns a story for each finding, by finding id.
+     * Returns a diagnosis for each finding, by finding id.
      *
      * @param faultFreeExperiments those that the campaign ran and that passed; a real target repeats only these
      * @param observer receives every trace that was fetched, from several threads
      */
-    public static Map<String, Story> collect(
+    public static Map<String, Diagnosis> collectDiagnoses(
             List<FindingRecord> findings,
             List<Experiment> faultFreeExperiments,
             TraceSource source,
             Consumer<Trace> observer) {
-        Map<String, Story> storiesById = new HashMap<>();
+        Map<String, Diagnosis> diagnosesById = new HashMap<>();
         Map<Experiment, FindingRecord> findingsByExperiment = new HashMap<>();
         Map<Experiment, Experiment> passingByFailing = new HashMap<>();
         for (FindingRecord finding : findings) {
             if (finding.evidenceDigest().equals(StoreJson.formatDigest(0))) {
                 // Another attempt would only wait for the same timeout.
-                storiesById.put(finding.id(), Story.withoutTrace("The target gives no answer, so there is no trace."));
+                diagnosesById.put(
+                        finding.id(), Diagnosis.withoutTrace("The target gives no answer, so there is no trace."));
                 continue;
             }
             findingsByExperiment.put(finding.toExperiment(), finding);
@@ -62,18 +63,18 @@ public final class Stories {
                     Trace passing = passingTraces.get(passingByFailing.get(failing.experiment()));
                     return Map.entry(finding.id(), build(finding, failing, passing));
                 })
-                .forEach(entry -> storiesById.put(entry.getKey(), entry.getValue()));
-        return storiesById;
+                .forEach(entry -> diagnosesById.put(entry.getKey(), entry.getValue()));
+        return diagnosesById;
     }
 
-    /** Returns the story that the traces tell, or one without a tree if {@code failing} is not the finding's run. */
-    public static Story build(FindingRecord finding, Trace failing, @Nullable Trace passing) {
+    /** Returns the diagnosis from the traces, or one without a tree if {@code failing} is not the finding's run. */
+    public static Diagnosis build(FindingRecord finding, Trace failing, @Nullable Trace passing) {
         RunNode failingRoot = failing.root();
         if (failingRoot == null) {
-            return Story.withoutTrace("The failing run's trace is unavailable: " + failing.problem() + ".");
+            return Diagnosis.withoutTrace("The failing run's trace is unavailable: " + failing.problem() + ".");
         }
         if (!isRunOf(finding, failing)) {
-            return Story.withoutTrace(
+            return Diagnosis.withoutTrace(
                     "A repeated run gave other evidence than the campaign's runs: the target has changed or is"
                             + " nondeterministic.");
         }
@@ -91,9 +92,9 @@ public final class Stories {
         if (reference != null && !reference.experiment().request().equals(finding.request())) {
             limitations.add("The passing run is of the most similar request that the campaign ran without faults.");
         }
-        return new Story(
+        return new Diagnosis(
                 reference == null ? null : reference.experiment(),
-                StoryBuilder.buildTree(failingRoot, reference == null ? null : reference.root(), finding.faults()),
+                DiagnosisBuilder.buildTree(failingRoot, reference == null ? null : reference.root(), finding.faults()),
                 String.join(" ", limitations));
     }
 

@@ -5,25 +5,25 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.VersionedJson;
-import org.ldfi.report.story.Story;
 import org.ldfi.report.trace.CallSite;
 
 /**
- * The content of {@code stories.json}: what the report learned from full traces, kept so that nothing runs for it twice.
+ * The content of {@code diagnoses.json}: what the report learned from full traces, kept so that nothing runs for it twice.
  *
- * @param stories by {@link #toKey}
+ * @param diagnoses by {@link #toKey}
  */
-public record StoryFile(Map<String, Story> stories, List<CallSite> calls) {
-    private static final String FILE_NAME = "stories.json";
+public record DiagnosisFile(Map<String, Diagnosis> diagnoses, List<CallSite> calls) {
+    private static final String FILE_NAME = "diagnoses.json";
 
-    public static StoryFile read(CampaignDirectory directory) {
+    public static DiagnosisFile read(CampaignDirectory directory) {
         Path file = directory.getPath().resolve(FILE_NAME);
         return Files.exists(file)
-                ? VersionedJson.readDocument(file, StoryFile.class)
-                : new StoryFile(Map.of(), List.of());
+                ? VersionedJson.readDocument(file, DiagnosisFile.class)
+                : new DiagnosisFile(Map.of(), List.of());
     }
 
     /** A resumed campaign may replace a finding's fault set, so the key names the run too. */
@@ -31,8 +31,8 @@ public record StoryFile(Map<String, Story> stories, List<CallSite> calls) {
         return finding.id() + "-" + finding.evidenceDigest();
     }
 
-    public Optional<Story> findStory(FindingRecord finding) {
-        return Optional.ofNullable(stories.get(toKey(finding)));
+    public Optional<Diagnosis> findDiagnosis(FindingRecord finding) {
+        return Optional.ofNullable(diagnoses.get(toKey(finding)));
     }
 
     void write(CampaignDirectory directory) {

@@ -1,14 +1,14 @@
-package org.ldfi.report.story;
+package org.ldfi.report.diagnosis;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.ldfi.model.Fault;
-import org.ldfi.report.story.Story.Kind;
-import org.ldfi.report.story.Story.Node;
-import org.ldfi.report.story.Story.Observation;
+import org.ldfi.report.diagnosis.Diagnosis.Kind;
+import org.ldfi.report.diagnosis.Diagnosis.Node;
+import org.ldfi.report.diagnosis.Diagnosis.Observation;
 
-/** Renders a story as a text tree. The lines hold the target's text unescaped. */
-public final class StoryTree {
+/** Renders a diagnosis as a text tree. The lines hold the target's text unescaped. */
+public final class DiagnosisTree {
     private static final int MAX_LABEL_WIDTH = 72;
 
     private record Row(String label, String description) {}
@@ -16,15 +16,15 @@ public final class StoryTree {
     private final boolean hasPassingRun;
     private final List<Row> rows = new ArrayList<>();
 
-    private StoryTree(boolean hasPassingRun) {
+    private DiagnosisTree(boolean hasPassingRun) {
         this.hasPassingRun = hasPassingRun;
     }
 
-    public static List<String> renderLines(Story story) {
+    public static List<String> renderLines(Diagnosis diagnosis) {
         List<String> lines = new ArrayList<>();
-        Node root = story.root();
+        Node root = diagnosis.root();
         if (root != null) {
-            StoryTree tree = new StoryTree(story.passingExperiment() != null);
+            DiagnosisTree tree = new DiagnosisTree(diagnosis.passingExperiment() != null);
             tree.addRows(root, "", "", true);
             int width = tree.rows.stream()
                     .mapToInt(row -> Math.min(row.label().length(), MAX_LABEL_WIDTH))
@@ -33,8 +33,8 @@ public final class StoryTree {
             tree.rows.forEach(row -> lines.add(String.format("%-" + width + "s  %s", row.label(), row.description())
                     .stripTrailing()));
         }
-        if (!story.limitation().isEmpty()) {
-            lines.add(story.limitation());
+        if (!diagnosis.limitation().isEmpty()) {
+            lines.add(diagnosis.limitation());
         }
         return lines;
     }

@@ -13,21 +13,21 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
+import org.ldfi.report.diagnosis.Diagnoses;
+import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.CallGraph;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.story.Stories;
-import org.ldfi.report.story.Story;
 import org.ldfi.report.trace.CallSite;
 import org.ldfi.report.trace.TraceSource;
 
 /**
- * Fetches the traces that a directory's {@link StoryFile} lacks. A real target only repeats experiments that the
+ * Fetches the traces that a directory's {@link DiagnosisFile} lacks. A real target only repeats experiments that the
  * campaign has run: one for each finding and one fault-free run for each of their requests.
  */
-final class StoryFileUpdater {
-    private static final int MAX_EMULATED_STORY_COUNT = 100;
-    private static final int MAX_REAL_STORY_COUNT = 25;
+final class DiagnosisFileUpdater {
+    private static final int MAX_EMULATED_DIAGNOSIS_COUNT = 100;
+    private static final int MAX_REAL_DIAGNOSIS_COUNT = 25;
     /** The limit for each of the emulator's passes that only complete the call graph. */
     private static final int MAX_EXPLORATION_COUNT = 64;
 
@@ -37,34 +37,36 @@ final class StoryFileUpdater {
     private final List<Experiment> faultFreeExperiments = new ArrayList<>();
     private final Map<String, Experiment> experimentsByCrashedService = new LinkedHashMap<>();
 
-    private StoryFileUpdater(CampaignDirectory directory, TraceSource source, StoryFile stored) {
+    private DiagnosisFileUpdater(CampaignDirectory directory, TraceSource source, DiagnosisFile stored) {
         this.directory = directory;
         this.source = source;
         this.graph = new CallGraph(stored.calls());
     }
 
     /** Returns the updated file. {@code findings} are in order of importance. */
-    static StoryFile update(CampaignDirectory directory, List<FindingRecord> findings, TraceSource source) {
-        StoryFile stored = StoryFile.read(directory);
-        StoryFileUpdater updater = new StoryFileUpdater(directory, source, stored);
+    static DiagnosisFile updateFile(CampaignDirectory directory, List<FindingRecord> findings, TraceSource source) {
+        DiagnosisFile stored = DiagnosisFile.read(directory);
+        DiagnosisFileUpdater updater = new DiagnosisFileUpdater(directory, source, stored);
         updater.scanExperiments();
         List<FindingRecord> missingFindings = findings.stream()
-                .limit(source.isEmulated() ? MAX_EMULATED_STORY_COUNT : MAX_REAL_STORY_COUNT)
-                .filter(finding -> stored.findStory(finding).map(Story::root).isEmpty())
+                .limit(source.isEmulated() ? MAX_EMULATED_DIAGNOSIS_COUNT : MAX_REAL_DIAGNOSIS_COUNT)
+                .filter(finding ->
+                        stored.findDiagnosis(finding).map(Diagnosis::root).isEmpty())
                 .toList();
-        Map<String, Story> newStories =
-                Stories.collect(missingFindings, updater.faultFreeExperiments, source, updater.graph::addTrace);
-        Map<String, Story> storiesByKey = new TreeMap<>();
+        Map<String, Diagnosis> newDiagnoses = Diagnoses.collectDiagnoses(
+                missingFindings, updater.faultFreeExperiments, source, updater.graph::addTrace);
+        Map<String, Diagnosis> diagnosesByKey = new TreeMap<>();
         for (FindingRecord finding : findings) {
-            stored.findStory(finding).ifPresent(story -> storiesByKey.put(StoryFile.toKey(finding), story));
-            if (newStories.containsKey(finding.id())) {
-                storiesByKey.put(StoryFile.toKey(finding), newStories.get(finding.id()));
+            stored.findDiagnosis(finding)
+                    .ifPresent(diagnosis -> diagnosesByKey.put(DiagnosisFile.toKey(finding), diagnosis));
+            if (newDiagnoses.containsKey(finding.id())) {
+                diagnosesByKey.put(DiagnosisFile.toKey(finding), newDiagnoses.get(finding.id()));
             }
         }
         updater.completeCallGraph();
-        StoryFile updated = new StoryFile(storiesByKey, updater.graph.getCalls());
+        DiagnosisFile updated = new DiagnosisFile(diagnosesByKey, updater.graph.getCalls());
         // The emulator gives its calls again in less time than it takes to read them.
-        (source.isEmulated() ? new StoryFile(storiesByKey, List.of()) : updated).write(directory);
+        (source.isEmulated() ? new DiagnosisFile(diagnosesByKey, List.of()) : updated).write(directory);
         return updated;
     }
 

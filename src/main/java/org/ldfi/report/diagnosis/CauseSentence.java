@@ -1,4 +1,4 @@
-package org.ldfi.report.story;
+package org.ldfi.report.diagnosis;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class CauseSentence {
     }
 
     /** Returns a sentence such as {@code When drm-standby.2 is down, every attempt of call tv-cert in drm fails.} */
-    public static String describe(FindingRecord finding) {
+    public static String describeCause(FindingRecord finding) {
         String consequence = finding.kind() == Outcome.MISSING_EVIDENCE ? ", so the run cannot be judged." : ".";
         return describeFaults(finding.faults()) + ", " + describeEffect(finding) + consequence;
     }

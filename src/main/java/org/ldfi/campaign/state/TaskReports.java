@@ -1,0 +1,53 @@
+package org.ldfi.campaign.state;
+
+import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.CountedExperimentMessage;
+import org.ldfi.solver.proto.JudgementMessage;
+import org.ldfi.solver.proto.TaskMessage;
+
+/** What a report with a result means to every search version. */
+final class TaskReports {
+    private TaskReports() {}
+
+    static boolean hasOtherTargetVersion(TaskReport report, String pinnedVersion) {
+        JudgementMessage judgement = report.getResult().getRan().getJudgement();
+        return judgement.hasTargetVersion()
+                && !pinnedVersion.isEmpty()
+                && !pinnedVersion.equals(judgement.getTargetVersion());
+    }
+
+    /** Another search version may have numbered the campaigns differently, because it saw some of them end. */
+    static boolean isRunOfCampaign(TaskReport report, String submissionKey) {
+        return report.getResult().hasRan() && report.getSubmissionKeyHash() == submissionKey.hashCode();
+    }
+
+    /** A report does not hold its round. A new search repeats inherited experiments in its first. */
+    static CountedExperiment decodeRun(TaskReport report) {
+        TaskMessage.Run run = SolverCodec.parseMessage(TaskMessage.Run.parser(), report.getRun());
+        return SolverCodec.decodeCountedExperiment(CountedExperimentMessage.newBuilder()
+                .setExperiment(run.getExperiment())
+                .setPurpose(run.getPurpose())
+                .setJudgement(report.getResult().getRan().getJudgement())
+                .setRound(1)
+                .build());
+    }
+
+    /** Adds a counted result to the totals of {@code record}, and pins the first target version. */
+    static void addToTotals(TaskReport report, CampaignRecord.Builder record) {
+        CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
+        if (report.getResult().hasRan()) {
+            record.setExperimentTimeUs(record.getExperimentTimeUs() + report.getElapsedUs());
+            if (summary.getTargetVersion().isEmpty()) {
+                summary.setTargetVersion(
+                        report.getResult().getRan().getJudgement().getTargetVersion());
+            }
+        } else {
+            record.setSolverTimeUs(record.getSolverTimeUs() + report.getElapsedUs());
+            summary.setSolverJobCount(summary.getSolverJobCount() + 1);
+        }
+    }
+}

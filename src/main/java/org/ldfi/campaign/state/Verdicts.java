@@ -1,0 +1,46 @@
+package org.ldfi.campaign.state;
+
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.Verdict;
+
+/** The rules for a campaign's verdict: which one an end gives, how it is retracted, and which ends are final. */
+final class Verdicts {
+    private Verdicts() {}
+
+    /** Sets the verdict of a campaign that ends for {@code reason}. The summary holds its final finding count. */
+    static void setVerdict(CampaignSummary.Builder summary, StopReason reason, String message) {
+        Verdict answer = summary.getConfirmedFindingCount() > 0 ? Verdict.VERDICT_BUGS_FOUND : Verdict.VERDICT_NO_BUG;
+        summary.setVerdict(reason == StopReason.STOP_REASON_COMPLETE ? answer : Verdict.VERDICT_INCOMPLETE)
+                .setStopReason(reason)
+                .setStopMessage(message);
+    }
+
+    /** Retracts the verdict of an ended campaign, whose results disagree as {@code conflict} describes. */
+    static void retractVerdict(CampaignRecord.Builder record, String conflict) {
+        CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
+        if (summary.getStopReason() == StopReason.STOP_REASON_NONDETERMINISTIC) {
+            return;
+        }
+        if (summary.getVerdict() != Verdict.VERDICT_INCOMPLETE) {
+            summary.setRetractedVerdict(summary.getVerdict());
+        }
+        setVerdict(summary.clearCompleteUpTo(), StopReason.STOP_REASON_NONDETERMINISTIC, conflict);
+        record.getStatusBuilder().addNotices(conflict);
+    }
+
+    /** Returns whether the campaign has no final answer, and can make progress under the budgets of {@code definition}. */
+    static boolean canResume(CampaignRecord.Builder record, CampaignDefinition definition) {
+        CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
+        return switch (summary.getStopReason()) {
+            case STOP_REASON_COMPLETE, STOP_REASON_NONDETERMINISTIC -> false;
+            case STOP_REASON_MAX_EXPERIMENTS ->
+                CampaignData.toLimit(definition.getMaxExperiments()) > record.getMaxExperiments();
+            case STOP_REASON_MAX_DURATION ->
+                CampaignData.toLimit(definition.getMaxDurationMs()) > summary.getElapsedMs();
+            default -> true;
+        };
+    }
+}
