@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.SpanKind;
 
 /** A {@link ChildSpec} that is linked to the rules and variables of its graph. */
@@ -38,8 +39,8 @@ public abstract sealed class Child {
         /** The variables of the faults that lose the request. */
         public final int[] blockingFaults;
 
-        /** The variable of the instance, if instances can die in mid-run; otherwise -1. */
-        final int instanceVariable;
+        /** Counts the deaths of the instance. It is null unless instances can die in mid-run. */
+        public final @Nullable Counter deaths;
 
         Rpc(
                 ChildSpec spec,
@@ -47,9 +48,9 @@ public abstract sealed class Child {
                 Rule handler,
                 int[] refusingFaults,
                 int[] blockingFaults,
-                int instanceVariable) {
+                @Nullable Counter deaths) {
             super(spec);
-            this.instanceVariable = instanceVariable;
+            this.deaths = deaths;
             this.kind = (SpanKind.Rpc) spec.kind();
             this.nameId = nameId;
             this.handler = new Internal(ChildSpec.HANDLER, handler, -1);

@@ -15,6 +15,13 @@ public final class Counter {
         this.variable = variable;
     }
 
+    /** Returns a counter of the deaths of one instance. It is not in {@link LineageGraph#getCounters}. */
+    static Counter createDeathCounter(int instanceVariable) {
+        Counter counter = new Counter(-1, instanceVariable);
+        counter.maxThreshold = 1;
+        return counter;
+    }
+
     /** Returns the number of additions past which no test can tell a difference. */
     public int getMaxThreshold() {
         return maxThreshold;

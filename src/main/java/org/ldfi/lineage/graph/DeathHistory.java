@@ -1,7 +1,9 @@
 package org.ldfi.lineage.graph;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,7 +17,7 @@ final class DeathHistory {
 
     private final Scenario scenario;
     private Int2LongMap deathTimesMs = new Int2LongOpenHashMap();
-    private long[] deadInstances = {};
+    private int[] deadVariables = {};
 
     DeathHistory(Scenario scenario) {
         this.scenario = scenario;
@@ -23,29 +25,50 @@ final class DeathHistory {
 
     void clear() {
         deathTimesMs.clear();
+ deadVariables = IntArrays.EMPTY_ARRAY;
     }
 
-    /** Returns whether {@code rule} may call an instance that dies, in which case its run depends on when it starts. */
-    boolean touches(Rule rule) {
-        return !deathTimesMs.isEmpty() && Bits.countCommon(deadInstances, rule.variables) > 0;
+    /** Returns the first death, at or after {@code startMs}, of an instance that {@code rule} may call. */
+    long findNextDeathMs(Rule rule, long startMs) {
+        long nextMs = Long.MAX_VALUE;
+        for (int variable : deadVariables) {
+            long timeMs = deathTimesMs.get(variable);
+            nextMs = timeMs >= startMs && Bits.get(rule.variables, variable) ? Math.min(nextMs, timeMs) : nextMs;
+        }
+        return nextMs;
+    }
+
+    /** Returns a hash of the deaths before {@code endMs} as {@code rule} sees them when it starts at {@code startMs}. */
+    long hashDeaths(Rule rule, long startMs, long endMs) {
+        long hash = 0;
+        for (int variable : deadVariables) {
+            long timeMs = deathTimesMs.get(variable);
+            if (timeMs < endMs && Bits.get(rule.variables, variable)) {
+                hash += Keys.combine(Keys.combine(Math.max(-1, timeMs - startMs), variable), -1);
+            }
+        }
+        return hash;
     }
 
     long getDeathTimeMs(Child.Rpc rpc) {
-        return deathTimesMs.isEmpty()
+        return deathTimesMs.isEmpty() || rpc.deaths == null
                 ? Derivation.NEVER_MS
-                : deathTimesMs.getOrDefault(rpc.instanceVariable, Derivation.NEVER_MS);
+                : deathTimesMs.getOrDefault(rpc.deaths.variable, Derivation.NEVER_MS);
+    }
+
+    IntSet getDeadVariables() {
+        return deathTimesMs.keySet();
     }
 
     /** Replaces the history with that of {@code root}, and returns whether it has changed. */
     boolean updateFrom(Derivation root) {
-        if (!scenario.hasMidRunCrash()) {
+        if (scenario.getMidRunCrashCount() == 0) {
             return false;
         }
         Int2LongMap previous = deathTimesMs;
         deathTimesMs = new Int2LongOpenHashMap(2);
         collectDeaths(root, scenario.getSites().getRoot(), -1, 0);
-        deadInstances = scenario.getGraph().createVariableSet();
-        deathTimesMs.keySet().forEach(variable -> Bits.set(deadInstances, variable, true));
+        deadVariables = deathTimesMs.keySet().toIntArray();
         return !deathTimesMs.equals(previous);
     }
 
@@ -54,13 +77,13 @@ final class DeathHistory {
             long stepStartMs = startMs + step.startMs();
             if (step.child() instanceof Child.Rpc rpc) {
                 Site attempt = scenario.getSites().getChild(site, rpc.nameId);
-                if (attempt.injectedHash != 0 && step.run().steps.length > 0) {
+                if (attempt.injectedHash != 0 && rpc.deaths != null && step.run().steps.length > 0) {
                     Derivation handler = step.run().steps[0].run();
                     long arrivalMs = stepStartMs + rpc.kind.latencyMs();
                     if (attempt.isInjected(Site.CRASH_AT_END) && handler.isEnded()) {
-                        deathTimesMs.mergeLong(rpc.instanceVariable, arrivalMs + handler.durationMs, Math::min);
+                        deathTimesMs.mergeLong(rpc.deaths.variable, arrivalMs + handler.durationMs, Math::min);
                     }
-                    collectDeaths(handler, attempt, rpc.instanceVariable, arrivalMs);
+                    collectDeaths(handler, attempt, rpc.deaths.variable, arrivalMs);
                 }
             } else if (step.child() instanceof Child.Internal internal && scenario.isCrashPoint(internal, site)) {
                 deathTimesMs.mergeLong(instanceVariable, stepStartMs, Math::min);

@@ -45,6 +45,9 @@ public final class Derivation {
     /** The number of spans. An attempt that leads to a hypothesis counts twice, because it may be retried. */
     public final float spanCount;
 
+    /** When the last span at or below this one ends, abandoned work included. */
+    final long extentMs;
+
     /** Filters of the counters that are added to, tested, and tested as true, in this span or below it. */
     final long addFilter;
 
@@ -59,13 +62,17 @@ public final class Derivation {
         this.finalState = finalState;
         boolean anyHypothesis = hypothesis != null;
         float count = 1;
+        long lastEndMs = durationMs;
         long adds = 0;
         long tests = 0;
         long trueTests = 0;
         for (Step step : steps) {
             anyHypothesis |= step.run.undetermined;
             count += step.run.spanCount * (hypothesis != null && step.child instanceof Child.Rpc ? 2 : 1);
-            adds |= step.run.addFilter;
+            // A refused request may arrive after its attempt has timed out.
+            long latencyMs = step.child instanceof Child.Rpc rpc ? rpc.kind.latencyMs() : 0;
+            lastEndMs = Math.max(lastEndMs, step.startMs + Math.max(latencyMs, step.run.extentMs));
+ adds |= step.run.addFilter;
             tests |= step.run.testFilter;
             trueTests |= step.run.trueFilter;
             if (step.child instanceof Child.CounterAdd add) {
@@ -77,6 +84,7 @@ public final class Derivation {
         }
         undetermined = anyHypothesis;
         spanCount = count;
+ extentMs = Math.min(NEVER_MS, lastEndMs);
         addFilter = adds;
         testFilter = tests;
         trueFilter = trueTests;

@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,19 +62,28 @@ public final class Deriver {
         return createUnknown(new Derivation.Step[0], new Derivation.Hypothesis(0, graph.getRoot(), 0));
     }
 
+    /** Returns the variables of the instances that die in the last derived run. */
+    public IntSet getDeadVariables() {
+        return deaths.getDeadVariables();
+    }
+
     private Derivation deriveRule(Rule rule, Site site, long context, long startMs) {
-        boolean isCacheable = !deaths.touches(rule);
-        long inputHash = isCacheable ? scenario.hashInjections(rule, site, context) : 0;
-        Derivation run = isCacheable ? cache.get(rule, inputHash) : null;
+        long injectionHash = scenario.hashInjections(rule, site, context);
+        long inputHash = injectionHash + deaths.hashDeaths(rule, startMs, startMs);
+        Derivation run = cache.get(rule, inputHash);
+        // A run that is over before the next death is the same whenever that death comes.
+        long nextDeathMs = deaths.findNextDeathMs(rule, startMs);
+        long spanningHash = nextDeathMs == Long.MAX_VALUE ? 0 : injectionHash + deaths.hashDeaths(rule, startMs, Long.MAX_VALUE);
+        if (nextDeathMs < Long.MAX_VALUE && (run == null || startMs + run.extentMs >= nextDeathMs)) {
+            run = cache.get(rule, spanningHash);
+        }
         if (run == null || !history.agreesWith(run, startMs)) {
             scenario.getMeter().addWork(WORK_PER_RULE);
             State first = rule.initialState;
             run = first != null && first.action instanceof Action.Race race
                     ? deriveRace(first, race.kind(), site, context, startMs)
                     : followAlternatives(rule, site, context, startMs);
-            if (isCacheable) {
-                cache.put(rule, inputHash, run);
-            }
+            cache.put(rule, startMs + run.extentMs < nextDeathMs ? inputHash : spanningHash, run);
         }
         return run;
     }

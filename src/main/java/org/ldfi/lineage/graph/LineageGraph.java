@@ -1,7 +1,10 @@
 package org.ldfi.lineage.graph;
 
+import org.ldfi.solver.guarded.bounds.Bound;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -36,6 +39,7 @@ public final class LineageGraph {
     private final Interner<String> rpcNames = new Interner<>();
     private final Map<String, Counter> countersByKey = new HashMap<>();
     private final List<Counter> counters = new ArrayList<>();
+    private final Int2ObjectMap<Counter> deathCounters = new Int2ObjectOpenHashMap<>();
     private final ResultTable results = new ResultTable();
     private final List<FaultKind> faultKinds;
     private final Rule root;
@@ -62,6 +66,11 @@ public final class LineageGraph {
 
     public List<Counter> getCounters() {
         return counters;
+    }
+
+    /** Returns the counter of an instance's deaths, or null if {@code number} is a fault or another variable. */
+    public @Nullable Counter findDeathCounter(int number) {
+        return deathCounters.get(number);
     }
 
     public ResultTable getResults() {
@@ -182,10 +191,11 @@ public final class LineageGraph {
             int[] blocking = scope.depth() == 0
                     ? internFaults()
                     : internFaults(new Fault(FaultKind.PARTITION, scope.service() + FaultKind.LINK_SEPARATOR + callee));
-            int instance = faultKinds.stream().anyMatch(FaultKind::isMidRunCrash)
-                    ? variables.internValue(new Instance(rpc.instance()))
-                    : -1;
-            return new Child.Rpc(spec, internRpcName(spec.name()), handler, refusing, blocking, instance);
+            Counter deaths = faultKinds.stream().anyMatch(FaultKind::isMidRunCrash)
+                    ? deathCounters.computeIfAbsent(
+                            variables.internValue(new Instance(rpc.instance())), Counter::createDeathCounter)
+                    : null;
+            return new Child.Rpc(spec, internRpcName(spec.name()), handler, refusing, blocking, deaths);
         } else if (kind instanceof SpanKind.Deadline deadline) {
             Child operand = linkChild(owner, scope.enter(spec), spec.operands().get(0));
             return new Child.Deadline(spec, deadline.timeoutMs(), operand);
@@ -239,6 +249,8 @@ public final class LineageGraph {
             summarized[rule.index] = true;
             rule.variables = createVariableSet();
             rule.contextual = rule.isOpaque();
+            rule.abandonsWork =
+                    rule.isOpaque() || (rule.initialState != null && rule.initialState.action instanceof Action.Race);
             rule.children.forEach(child -> summarizeChild(rule, child, summarized));
         }
     }
@@ -249,19 +261,21 @@ public final class LineageGraph {
             rule.variables = Bits.union(rule.variables, internal.rule.variables);
             rule.rpcNameMask |= internal.rule.rpcNameMask | (internal.stepNameId < 0 ? 0 : 1L << internal.stepNameId);
             rule.contextual |= internal.rule.contextual;
+            rule.abandonsWork |= internal.rule.abandonsWork;
         } else if (child instanceof Child.Rpc rpc) {
             summarizeRule(rpc.handler.rule, summarized);
             rule.variables = Bits.union(rule.variables, rpc.handler.rule.variables);
             Arrays.stream(rpc.refusingFaults).forEach(variable -> Bits.set(rule.variables, variable, true));
             Arrays.stream(rpc.blockingFaults).forEach(variable -> Bits.set(rule.variables, variable, true));
-            if (rpc.instanceVariable >= 0) {
-                Bits.set(rule.variables, rpc.instanceVariable, true);
+            if (rpc.deaths != null) {
+                Bits.set(rule.variables, rpc.deaths.variable, true);
             }
             rule.rpcNameMask |=
                     1L << rpcNames.findId(SiteTree.splitName(rpc.spec.name()).get(0));
             rule.contextual |= rpc.kind.input() == null && rpc.handler.rule.contextual;
         } else if (child instanceof Child.Deadline deadline) {
             summarizeChild(rule, deadline.operand, summarized);
+            rule.abandonsWork = true;
         } else if (child instanceof Child.CounterAdd add) {
             Bits.set(rule.variables, add.counter.variable, true);
         } else if (child instanceof Child.CounterTest test) {

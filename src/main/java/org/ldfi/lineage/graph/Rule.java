@@ -23,6 +23,9 @@ public final class Rule {
     /** Whether the behaviour depends on the history of the enclosing spans. */
     public boolean contextual;
 
+    /** Whether spans of the same instance may go on after this one has ended. */
+    public boolean abandonsWork;
+
     final RuleScope scope;
 
     Rule(RuleScope scope, int index) {

@@ -24,7 +24,7 @@ public final class Scenario {
     /** The variables that a derivation reads: all but the counters. */
     private final long[] onWithoutCounters;
 
-    private int trackedCount;
+    private final IntList trackedVariables = new IntArrayList();
     private int midRunCrashCount;
 
     public Scenario(LineageGraph graph, FaultFilter filter) {
@@ -61,8 +61,8 @@ public final class Scenario {
         return injectedFaults;
     }
 
-    boolean hasMidRunCrash() {
-        return midRunCrashCount > 0;
+    public int getMidRunCrashCount() {
+        return midRunCrashCount;
     }
 
     /** Returns whether the instance dies when the handler at {@code site} starts {@code child}. */
@@ -74,6 +74,10 @@ public final class Scenario {
 
     public boolean isOn(int variable) {
         return Bits.get(on, variable);
+    }
+
+    public boolean isOff(int variable) {
+        return Bits.get(off, variable);
     }
 
     public boolean isAnyOn(int[] variables) {
@@ -131,11 +135,25 @@ public final class Scenario {
     /** Tracks a counter that is not tracked, or stops tracking one that is. */
     public void setTracked(Counter counter, boolean tracked) {
         Bits.set(on, counter.variable, tracked);
-        trackedCount += tracked ? 1 : -1;
+        if (tracked) {
+            trackedVariables.add(counter.variable);
+        } else {
+            trackedVariables.rem(counter.variable);
+        }
     }
 
     public int getTrackedCount() {
-        return trackedCount;
+        return trackedVariables.size();
+    }
+
+    /** Returns whether a tracked counter occurs in {@code rule} or below it. */
+    public boolean hasTrackedCounter(Rule rule) {
+        for (int index = 0; index < trackedVariables.size(); index++) {
+            if (Bits.get(rule.variables, trackedVariables.getInt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the variables of the attribute tests that are true for {@code request}. */

@@ -22,7 +22,7 @@ public final class Site {
 
     final int id;
     final @Nullable Site parent;
-    final int nameId;
+    public final int nameId;
     /** The filter's position after this path and a slash. Sites with equal ones are filtered alike below. */
     final int filterState;
 
@@ -61,6 +61,10 @@ public final class Site {
 
     public boolean isInjected(int drop) {
         return (injectedDrops >> drop & 1) != 0;
+    }
+
+    public boolean isExcluded(int drop) {
+        return (excludedDrops >> drop & 1) != 0;
     }
 
     public boolean isUndecided(int drop) {

@@ -6,8 +6,11 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
@@ -25,6 +28,8 @@ public final class SiteTree {
     private final FaultFilter filter;
     private final List<Site> sites = new ArrayList<>();
     private final Interner<List<FaultFilter.Cursor>> filterStates = new Interner<>();
+
+    private record Visit(Child child, Site site) {}
 
     SiteTree(LineageGraph graph, FaultFilter filter) {
         this.graph = graph;
@@ -94,6 +99,31 @@ public final class SiteTree {
 
     public static boolean isMidRunCrash(int fault) {
         return fault < 0 && getDrop(fault) >= Site.CRASH_AT_END;
+    }
+
+    /** Returns the death counters of the instances that may serve the attempt of a crash in mid-run. */
+    public Set<Counter> listDeathCounters(int fault) {
+        Site attempt = getDrop(fault) == Site.CRASH_AT_START ? getSite(fault).getParent() : getSite(fault);
+        Set<Counter> counters = new LinkedHashSet<>();
+        Set<Visit> visited = new HashSet<>();
+        Deque<Visit> pending = new ArrayDeque<>();
+        graph.getRoot().children.forEach(child -> pending.add(new Visit(child, getRoot())));
+        while (!pending.isEmpty()) {
+            Visit visit = pending.pop();
+            if (visit.child instanceof Child.Deadline deadline) {
+                pending.add(new Visit(deadline.operand, visit.site));
+            } else if (visit.child instanceof Child.Internal internal && visited.add(visit)) {
+                internal.rule.children.forEach(child -> pending.add(new Visit(child, visit.site)));
+            } else if (visit.child instanceof Child.Rpc rpc && rpc.deaths != null) {
+                Site site = getChild(visit.site, rpc.nameId);
+                if (site == attempt) {
+                    counters.add(rpc.deaths);
+                } else if (site.contains(attempt)) {
+                    pending.add(new Visit(rpc.handler, site));
+                }
+            }
+        }
+        return counters;
     }
 
     public Fault toFault(int fault) {

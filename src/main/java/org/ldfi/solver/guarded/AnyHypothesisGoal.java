@@ -16,7 +16,7 @@ final class AnyHypothesisGoal implements Goal {
 
     AnyHypothesisGoal(Job job, CandidateSet candidates) {
         this.candidates = candidates;
-        isOwned = rule -> job.getDerivesAllSets() || Parts.containsRule(job, rule);
+        isOwned = rule -> Parts.containsRule(job, rule);
         stopsAtFirst = job.getKind() == JobKind.PROVE;
     }
 

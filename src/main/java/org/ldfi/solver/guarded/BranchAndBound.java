@@ -13,6 +13,7 @@ import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
+import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.solver.guarded.bounds.Bound;
 import org.ldfi.solver.guarded.bounds.Choices;
 import org.ldfi.solver.guarded.proto.Job;
@@ -44,17 +45,17 @@ final class BranchAndBound {
     private final IntArrayList excluded = new IntArrayList();
     private final int[] ordinals;
     private final int[] claimedCounts;
+    private int depth;
 
     private BranchAndBound(Workspace workspace, Goal goal, Job job) {
         this.workspace = workspace;
         this.scenario = workspace.scenario;
         this.goal = goal;
         parts = job.getBranchesList();
-        ordinals = new int[job.getSize() + 1];
-        claimedCounts = new int[job.getSize()];
-        workLimit = workspace.usesBounds || job.getDerivesAllSets()
-                ? workspace.getWorkCount() + job.getWorkLimit()
-                : Long.MAX_VALUE;
+        // An assumed death and the fault that causes it are two branches.
+        ordinals = new int[2 * job.getSize() + 2];
+        claimedCounts = new int[2 * job.getSize() + 1];
+        workLimit = workspace.usesBounds ? workspace.getWorkCount() + job.getWorkLimit() : Long.MAX_VALUE;
     }
 
     /** Searches the job's part of the tree, and returns false if it stopped at the job's work limit. */
@@ -73,7 +74,6 @@ final class BranchAndBound {
     }
 
     private boolean visitSet(BitSet classes, int budget) {
-        int depth = scenario.getInjectedFaults().size();
         boolean isOwned = parts.stream().skip(depth).allMatch(part -> part.getIndex() == 0);
         BitSet passing = new BitSet();
         for (int classIndex = classes.nextSetBit(0); classIndex >= 0; classIndex = classes.nextSetBit(classIndex + 1)) {
@@ -81,7 +81,7 @@ final class BranchAndBound {
             Workspace.Status status = workspace.getStatus(classIndex, run);
             if (status == Workspace.Status.PASS) {
                 passing.set(classIndex);
-            } else if (isOwned) {
+            } else if (isOwned && (run.undetermined || workspace.agreesWithAssumedDeaths())) {
                 goal.acceptSet(classIndex, run, status);
             }
         }
@@ -99,8 +99,10 @@ final class BranchAndBound {
                     .filter(fault -> workspace.isCrash(fault) && scenario.isUndecided(fault))
                     .forEach(fault -> excludeFault(fault));
         }
+        // The deaths of one instance are so few that deriving them costs less than bounds that track it.
+        boolean usesBounds = workspace.usesBounds && workspace.deaths.countMissingFaults() < budget;
         boolean finished = visitBranches(goal.listRequiredBranches(), classes, budget)
-                && (workspace.usesBounds ? clearAlarms(classes, budget, tracked) : visitAllBranches(classes, budget));
+                && (usesBounds ? clearAlarms(classes, budget, tracked) : visitAllBranches(classes, budget));
         goal.acceptProof(excluded);
         while (excluded.size() > inheritedCount) {
             scenario.setExcluded(excluded.popInt(), false);
@@ -111,7 +113,7 @@ final class BranchAndBound {
 
     private boolean clearAlarms(BitSet classes, int budget, List<Counter> tracked) {
         // The work depends on the caches, so it may guide only those branches that no other job has to count alike.
-        boolean mayWiden = budget == 1 && scenario.getInjectedFaults().size() >= parts.size();
+        boolean mayWiden = budget == 1 && depth >= parts.size();
         long alarmWork = 0;
         boolean isFirstAlarm = true;
         while (!goal.isSatisfied()) {
@@ -179,8 +181,15 @@ final class BranchAndBound {
      * {@code spareCount} derivations, it adds that many faults from around the site, which spares further alarms.
      */
     private IntList chooseDrops(Bound alarm, BitSet classes, long spareCount) {
-        Site site = workspace.sites.getSite(resolveChoices(alarm).drops().getInt(0));
-        IntList drops = IntArrayList.of(site.getFault(Site.RESPONSE), site.getFault(Site.REQUEST));
+        IntList named = resolveChoices(alarm).drops();
+        int first = named.intStream()
+                .filter(drop -> !SiteTree.isMidRunCrash(drop))
+                .findFirst()
+                .orElse(named.getInt(0));
+        Site site = workspace.sites.getSite(first);
+        IntList drops = SiteTree.isMidRunCrash(first)
+                ? IntArrayList.of(first)
+                : IntArrayList.of(site.getFault(Site.RESPONSE), site.getFault(Site.REQUEST));
         drops.removeIf((int drop) -> !scenario.isUndecided(drop));
         IntList nearby = IntList.of();
         while (site != workspace.sites.getRoot() && nearby.size() < spareCount / 4) {
@@ -195,17 +204,17 @@ final class BranchAndBound {
     }
 
     private Choices resolveChoices(Bound alarm) {
-        return Choices.resolve(alarm.getWitness(), workspace.sites.getRoot(), workspace.sites);
+        return Choices.resolve(alarm.getWitness(), workspace.sites.getRoot(), workspace.sites, false);
     }
 
     /** A superset whose run differs from the injected set's holds a fault that this run reaches. */
     private boolean visitAllBranches(BitSet classes, int budget) {
         IntSet reached = new IntLinkedOpenHashSet();
-        classes.stream()
-                .forEach(classIndex -> reached.addAll(
-                        workspace.listReachedFaults(workspace.deriveRun(classIndex), workspace.sites.getRoot())));
-        if (workspace.countCrashes(scenario.getInjectedFaults()) >= workspace.options.maxCrashes()) {
-            reached.removeIf(workspace::isCrash);
+        for (int classIndex : classes.stream().toArray()) {
+            Derivation run = workspace.deriveRun(classIndex);
+            reached.addAll(workspace.deaths.countMissingFaults() < budget
+                    ? workspace.listReachedFaults(run, workspace.sites.getRoot())
+                    : ReachedFaults.listDeaths(scenario, run, workspace.deaths.getRequired()));
         }
         return visitBranches(new IntArrayList(reached), classes, budget);
     }
@@ -214,13 +223,12 @@ final class BranchAndBound {
         for (int index = 0; index < faults.size() && !goal.isSatisfied(); index++) {
             int fault = faults.getInt(index);
             boolean finished = workspace.getWorkCount() <= workLimit;
-            if (finished && claimBranch()) {
-                scenario.setInjected(fault, true);
-                finished = visitSet(classes, budget - 1);
-                scenario.setInjected(fault, false);
+            if (finished && isAffordable(fault, budget) && claimBranch()) {
+                depth++;
+                finished = visitBranch(fault, classes, budget);
+                depth--;
             }
             if (!finished) {
-                int depth = scenario.getInjectedFaults().size();
                 claimedCounts[depth] += (faults.size() - index - 1)
                         / (depth < parts.size() ? parts.get(depth).getCount() : 1);
                 return false;
@@ -230,9 +238,35 @@ final class BranchAndBound {
         return true;
     }
 
+    /** Returns whether {@code fault} leaves enough faults and crashes for the assumed deaths. */
+    private boolean isAffordable(int fault, int budget) {
+        int missingCount = workspace.deaths.countMissingFaults();
+        int neededCount = SiteTree.isMidRunCrash(fault) ? Math.max(1, missingCount) : missingCount + 1;
+        return neededCount <= budget
+                && (!workspace.isCrash(fault)
+                        || workspace.countCrashes(scenario.getInjectedFaults()) + neededCount
+                                <= workspace.options.maxCrashes());
+    }
+
+    /** Searches the sets that hold {@code fault} or, for the variable of an instance, those that kill it. */
+    private boolean visitBranch(int fault, BitSet classes, int budget) {
+        Counter deaths = workspace.graph.findDeathCounter(fault);
+        if (deaths != null) {
+            workspace.deaths.setRequired(deaths, true);
+            boolean finished = visitSupersets(classes, budget);
+            workspace.deaths.setRequired(deaths, false);
+            return finished;
+        }
+        scenario.setInjected(fault, true);
+        List<Counter> tracked = budget > 1 ? workspace.deaths.trackInstances(fault) : List.of();
+        boolean finished = visitSet(classes, budget - 1);
+        tracked.forEach(counter -> scenario.setTracked(counter, false));
+        scenario.setInjected(fault, false);
+        return finished;
+    }
+
     /** Counts the next branch, and returns whether it belongs to this job's part. */
     private boolean claimBranch() {
-        int depth = scenario.getInjectedFaults().size();
         int ordinal = ordinals[depth]++;
         // Jobs that share this branch skip different ones before it, so the count below starts from a common value.
         ordinals[depth + 1] = ordinal;
@@ -241,13 +275,13 @@ final class BranchAndBound {
         return isClaimed;
     }
 
-    /** Returns the least depth at which this job has had many branches, or has many left. */
+    /** Returns the least depth at which this job has had many branches or has many left, or else its greatest depth. */
     private int chooseSplitDepth() {
-        int depth = 0;
-        while (depth < claimedCounts.length - 1 && claimedCounts[depth] < MIN_BRANCHES_TO_SPLIT) {
-            depth++;
+        int splitDepth = 0;
+        while (claimedCounts[splitDepth] < MIN_BRANCHES_TO_SPLIT && claimedCounts[splitDepth + 1] > 0) {
+            splitDepth++;
         }
-        return depth;
+        return splitDepth;
     }
 
     private void excludeFault(int fault) {

@@ -39,15 +39,17 @@ final class CounterRepair {
     private static final Comparator<Node> BEST_FIRST =
             Comparator.comparingInt(Node::distance).thenComparingLong(Node::timeMs);
 
+    final int classIndex;
+
     private final Workspace workspace;
     private final RouteMap routes;
     private final Job job;
     private final long hypothesisKey;
-    private final int classIndex;
     private final Set<TestResult> assumptions;
     private final List<Counter> counters;
     private final PriorityQueue<Node> nodes = new PriorityQueue<>(BEST_FIRST);
     private final Set<IntSet> tried = new HashSet<>();
+    private List<Derivation.Hypothesis> hypotheses = List.of();
     private boolean isInfeasible;
 
     CounterRepair(Workspace workspace, RouteMap routes, Job job, long hypothesisKey, List<TestResult> assumptions) {
@@ -75,6 +77,11 @@ final class CounterRepair {
         return reached;
     }
 
+    /** Returns the hypotheses that the injected witness is predicted to reach. */
+    List<Derivation.Hypothesis> getHypotheses() {
+        return hypotheses;
+    }
+
     private boolean tryFaults(IntList faults) {
         workspace.scenario.replaceInjected(IntList.of());
         if (!faults.intStream().allMatch(workspace.scenario::isUndecided)
@@ -84,7 +91,8 @@ final class CounterRepair {
         }
         workspace.scenario.replaceInjected(faults);
         Derivation run = workspace.predictRun(classIndex);
-        if (run.listHypotheses().stream().anyMatch(hypothesis -> hypothesis.key() == hypothesisKey)) {
+        hypotheses = run.listHypotheses();
+        if (hypotheses.stream().anyMatch(hypothesis -> hypothesis.key() == hypothesisKey)) {
             return true;
         }
         List<CounterUse> uses = CounterUse.listUses(run, workspace.sites, counters);
@@ -127,9 +135,11 @@ final class CounterRepair {
                     .forEach(site -> moves.add(IntList.of(site.getFault(Site.REQUEST))));
         } else {
             routes.getAdditionRoutes(test.counter).stream()
-                    .filter(route -> route.timeMs() < beforeMs && !faults.containsAll(route.faults()))
+                    .filter(route -> route.timeMs < beforeMs)
+                    .map(route -> route.getPlan(Route.Variant.DIRECT, workspace.scenario).faults())
+                    .filter(move -> !faults.containsAll(move))
                     .limit(ADDITION_ROUTES_PER_STEP)
-                    .forEach(route -> moves.add(route.faults()));
+                    .forEach(moves::add);
         }
         // An earlier true test would add to the counter once the additions before it are gone, so it counts too.
         long distance = contradicting.result()

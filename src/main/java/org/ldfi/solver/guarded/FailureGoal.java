@@ -61,7 +61,8 @@ final class FailureGoal implements Goal {
                 bounds,
                 bound -> bound.getTag() != ResultTable.PASS
                         && bound.getTag() != Bound.UNKNOWN
-                        && !bound.needsAdditions());
+                        && !bound.needsAdditions()
+                        && workspace.deaths.countMissingDeaths(bound) == 0);
     }
 
     @Override

@@ -184,8 +184,7 @@ public final class GuardedStrategy implements Strategy {
         publishedRound = lastRound;
         publishedClassCount = getRequestClasses().size();
         roundRunCount = 0;
-        gatheredSize =
-                planner.shouldPack() && !options.filter().hasMidRunCrash() ? options.maxFaults() : enumeratedSize + 1;
+        gatheredSize = planner.shouldPack() ? options.maxFaults() : enumeratedSize + 1;
         if (determinedSize < gatheredSize) {
             openBatch(JobKind.GATHER, gatheredSize);
         }

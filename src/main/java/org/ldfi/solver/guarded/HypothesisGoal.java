@@ -115,14 +115,20 @@ final class HypothesisGoal implements Goal {
         counters.forEach(counter -> workspace.scenario.setTracked(counter, true));
         Bound[] bounds = workspace.evaluator.boundRule(handler, detachedSite, 0, budget);
         counters.forEach(counter -> workspace.scenario.setTracked(counter, false));
-        return Goal.findCheapest(bounds, Bound::reachesGoal);
+        return Goal.findCheapest(
+                bounds,
+                bound -> bound.reachesGoal() && bound.getCost() + workspace.deaths.countMissingDeaths(bound) <= budget);
     }
 
     private @Nullable Bound findGlobalAlarm(int budget) {
         Bound[] bounds = workspace.evaluator.boundRule(workspace.graph.getRoot(), workspace.sites.getRoot(), 0, budget);
         // A hypothesis in an opaque span hides later children, whose additions may precede it.
         boolean mayHideAdditions = workspace.graph.hasOpaqueRule();
-        return Goal.findCheapest(bounds, bound -> bound.reachesGoal() && (mayHideAdditions || !bound.needsAdditions()));
+        return Goal.findCheapest(
+                bounds,
+                bound -> bound.reachesGoal()
+                        && (mayHideAdditions
+                                || (!bound.needsAdditions() && workspace.deaths.countMissingDeaths(bound) == 0)));
     }
 
     @Override

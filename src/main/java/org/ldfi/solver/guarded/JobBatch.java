@@ -88,8 +88,7 @@ final class JobBatch {
             cancelJobs();
         }
         // A candidate makes the lineage grow, which makes the deferred searches obsolete.
-        // A pass over all sets goes on, or else each round would derive the same first sets again.
-        if ((candidateCount == 0 || (template.getDerivesAllSets() && getKind() == JobKind.GATHER))
+        if (candidateCount == 0
                 && (openJobs.isEmpty() || getKind() == JobKind.ENUMERATE || job.getRuleKeysCount() > 0)) {
             deferredJobs.forEach(this::openJob);
             deferredJobs.clear();

@@ -68,11 +68,9 @@ final class JobPlanner {
 
     JobBatch openBatch(JobKind kind, int size, boolean isFinal) {
         boolean isByRule = kind == JobKind.GATHER || kind == JobKind.PROVE;
-        boolean derivesAllSets = options.filter().hasMidRunCrash();
-        int partCount = isByRule && !derivesAllSets && (size > 1 || kind == JobKind.GATHER) ? countRuleParts() : 1;
+        int partCount = isByRule && (size > 1 || kind == JobKind.GATHER) ? countRuleParts() : 1;
         Job.Builder template = Job.newBuilder()
                 .setKind(kind)
-                .setDerivesAllSets(derivesAllSets)
                 .setSize(size)
                 .setWorkLimit((MIN_STATE_COUNT + ledger.getStateCount())
                         * (isByRule ? GOAL_WORK_PER_STATE : ENUMERATION_WORK_PER_STATE))

@@ -19,7 +19,6 @@ final class JobSolver {
     /** Past this work, deriving every set is no alternative to the bounds. */
     private static final double MAX_EXHAUSTIVE_WORK = 1e8;
 
-    private static final double MIN_WORK_TO_PLAN = 1e6;
     private static final double MAX_WORK_WITHOUT_LARGE_WITNESSES = 1e5;
     private static final double WORK_PER_SET = 60;
     private static final long MIN_BOUNDS_WORK = 100_000;
@@ -62,7 +61,7 @@ final class JobSolver {
      */
     private boolean solveDomain(Workspace workspace) {
         double exhaustiveWork = estimateExhaustiveWork(workspace);
-        if (!workspace.usesBounds || exhaustiveWork > MAX_EXHAUSTIVE_WORK || job.getBranchesCount() > 0) {
+        if (exhaustiveWork > MAX_EXHAUSTIVE_WORK || job.getBranchesCount() > 0) {
             return searchWorkspace(workspace);
         }
         try {
@@ -87,10 +86,7 @@ final class JobSolver {
         CandidateSet candidates = new CandidateSet(workspace, job.hasPacking());
         LongList unfinishedKeys = findWitnesses(workspace, candidates);
         workspace.scenario.getMeter().setLimit(Long.MAX_VALUE);
-        if (job.getDerivesAllSets() && !unfinishedKeys.isEmpty()) {
-            // The jobs that replace this one find these witnesses again.
-            candidates = new CandidateSet(workspace, job.hasPacking());
-        }
+
         answer.message
                 .addAllUnfinishedRuleKeys(unfinishedKeys)
                 .setUnfinished(answer.message.getUnfinishedRuleKeysCount() > 0)
@@ -106,15 +102,8 @@ final class JobSolver {
     /** Returns the keys of the rules whose searches are unfinished. */
     private LongList findWitnesses(Workspace workspace, CandidateSet candidates) {
         if (!workspace.usesBounds) {
-            if (job.getDerivesAllSets()
-                    && job.getRuleKeysCount() == 0
-                    && estimateExhaustiveWork(workspace) > MIN_WORK_TO_PLAN) {
-                // The bounds still propose the witnesses that need no crash in mid-run, for far less than one pass.
-                WitnessPlanner.planWitnesses(workspace, job, candidates);
-            }
-            boolean isFinished = !candidates.getCandidates().isEmpty()
-                    || BranchAndBound.search(workspace, new AnyHypothesisGoal(job, candidates), job);
-            return isFinished ? LongList.of() : LongList.of(workspace.graph.getRoot().key);
+            BranchAndBound.search(workspace, new AnyHypothesisGoal(job, candidates), job);
+            return LongList.of();
         }
         if (job.getRuleKeysCount() == 0) {
             // In a small space a proof is quick, and larger witnesses would only add rounds.

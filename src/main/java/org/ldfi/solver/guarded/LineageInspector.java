@@ -67,7 +67,9 @@ public final class LineageInspector {
                         each.seed() == seed && each.classes().stream().anyMatch(members -> members.get(requestIndex)))
                 .findFirst()
                 .orElseThrow();
-        return new Workspace(options, new RequestGroups(options), domain, true);
+        // A branch on an instance's death has no clause, because the death is not one fault.
+        return new Workspace(
+                options, new RequestGroups(options), domain, !options.filter().hasMidRunCrash());
     }
 
     private void collectAlternatives(

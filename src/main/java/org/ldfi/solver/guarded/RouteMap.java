@@ -37,7 +37,7 @@ final class RouteMap {
     private final int size;
     private final BiPredicate<Rule, Long> isProposed;
     private final PriorityQueue<Entry> entries =
-            new PriorityQueue<>(Comparator.comparingInt(entry -> entry.route().cost()));
+            new PriorityQueue<>(Comparator.comparingInt(entry -> entry.route().cost));
     private final List<Proposal> proposals = new ArrayList<>();
     private final Map<Counter, List<Route>> additionRoutes = new HashMap<>();
     private final Map<Rule, Route> retryRoutes = new HashMap<>();
@@ -56,15 +56,15 @@ final class RouteMap {
             Rule rule = entry.rule();
             Site firstSite = firstSites.putIfAbsent(
                     rule.contextual ? Keys.combine(rule.key, entry.context()) : rule.key,
-                    entry.route().site());
+                    entry.route().site);
             if (firstSite == null) {
                 inspectRule(entry);
-            } else if (firstSite != entry.route().site()) {
+            } else if (firstSite != entry.route().site) {
                 retryRoutes.putIfAbsent(rule, entry.route());
             }
         }
-        proposals.sort(Comparator.comparingInt(proposal -> proposal.route().cost()));
-        additionRoutes.values().forEach(routes -> routes.sort(Comparator.comparingLong(Route::timeMs)));
+        proposals.sort(Comparator.comparingInt(proposal -> proposal.route().cost));
+        additionRoutes.values().forEach(routes -> routes.sort(Comparator.comparingLong(route -> route.timeMs)));
     }
 
     /** Returns the proposals, cheapest first. */
@@ -95,8 +95,8 @@ final class RouteMap {
         if (child instanceof Child.Internal internal) {
             entries.add(new Entry(internal.rule, start.context(), route, start.costs()));
         } else if (child instanceof Child.Rpc rpc) {
-            Site site = workspace.sites.getChild(route.site(), rpc.nameId);
-            Route arrival = route.enter(site, rpc.kind.latencyMs(), route.caller());
+            Site site = workspace.sites.getChild(route.site, rpc.nameId);
+            Route arrival = route.enter(site, rpc.kind.latencyMs(), route.caller);
             Route inside = arrival.enter(site, 0, new Route.HandlerRoute(rpc.handler.rule, arrival));
             entries.add(new Entry(rpc.handler.rule, rpc.getHandlerContext(start.context()), inside, start.costs()));
         } else if (child instanceof Child.Deadline deadline) {
@@ -111,7 +111,7 @@ final class RouteMap {
     private void inspectRule(Entry entry) {
         Map<ChildKey, Start> starts = new LinkedHashMap<>();
         workspace.evaluator.inspectRule(
-                entry.rule(), entry.route().site(), entry.context(), size, new BoundEvaluator.Listener() {
+                entry.rule(), entry.route().site, entry.context(), size, new BoundEvaluator.Listener() {
                     @Override
                     public void onChild(Child child, long context, Bound[] prefix) {
                         Start start = new Start(
@@ -127,7 +127,7 @@ final class RouteMap {
                         if (isProposed.test(entry.rule(), key)
                                 && entry.costs().combine(bounds, size).isPossible()) {
                             proposals.add(new Proposal(
-                                    key, entry.route().extend(findCheapest(bounds), workspace.sites, test -> true)));
+                                    key, entry.route().extend(findCheapest(bounds), test -> true)));
                         }
                     }
                 });
@@ -136,13 +136,12 @@ final class RouteMap {
                 Route route = entry.route()
                         .extend(
                                 start.cheapest(),
-                                workspace.sites,
                                 test -> start.cheapest().getCost() > 0
                                         || entry.rule().children.contains(test));
                 addEntries(
                         key.child(),
                         start,
-                        route.enter(route.site(), key.child().spec.offsetMs(), route.caller()));
+                        route.enter(route.site, key.child().spec.offsetMs(), route.caller));
             }
         });
     }

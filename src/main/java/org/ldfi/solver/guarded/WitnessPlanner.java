@@ -1,5 +1,9 @@
 package org.ldfi.solver.guarded;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.FaultKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -46,62 +50,75 @@ final class WitnessPlanner {
 
     private void checkProposal(RouteMap.Proposal proposal, CandidateSet candidates) {
         long key = proposal.hypothesisKey();
-        int classIndex = workspace.chooseClass(
-                workspace.getAllClasses(), proposal.route().assumptions());
-        if (!injectWitness(key, proposal.route())) {
+        CounterRepair witness = injectWitness(key, proposal.route());
+        if (witness == null) {
             return;
         }
-        List<Derivation.Hypothesis> hypotheses =
-                workspace.predictRun(classIndex).listHypotheses();
-        if (!candidates.isWorthRunning(classIndex, hypotheses)) {
+        List<Derivation.Hypothesis> hypotheses = witness.getHypotheses();
+        if (!candidates.isWorthRunning(witness.classIndex, hypotheses)) {
             return;
         }
         if (Parts.contains(job.getRules(), key)) {
             hypotheses.removeIf(hypothesis -> !Parts.contains(job.getRules(), hypothesis.key()));
-            candidates.addInjected(classIndex, hypotheses);
+            candidates.addInjected(witness.classIndex, hypotheses);
         } else {
             candidates.markWitnessed(key);
         }
     }
 
-    /** Returns whether it found faults that reach the hypothesis {@code key}, and leaves them injected if so. */
-    private boolean injectWitness(long key, Route route) {
-        if (tryFaults(key, route.faults(), route.assumptions())
-                || (!route.separateFaults().equals(route.faults())
-                        && tryFaults(key, route.separateFaults(), route.assumptions()))) {
-            return true;
+    /** Returns the repair that has reached the hypothesis {@code key} and left its faults injected, or null. */
+    private @Nullable CounterRepair injectWitness(long key, Route route) {
+        Set<IntList> tried = new HashSet<>();
+        for (Route.Variant variant : Route.Variant.values()) {
+            Route.Plan plan = route.getPlan(variant, workspace.scenario);
+            CounterRepair witness = tried.add(plan.faults()) ? tryFaults(key, plan.faults(), plan.assumptions()) : null;
+            if (witness != null) {
+                return witness;
+            }
         }
-        if (route.assumptions().stream().noneMatch(test -> test.result() && test.test() instanceof Child.CounterTest)) {
-            return false;
+        Route.Plan plan = route.getPlan(Route.Variant.DIRECT, workspace.scenario);
+        if (workspace.options.filter().kinds().contains(FaultKind.CRASH_DURING) && !plan.refusals().isEmpty()) {
+            int classIndex = workspace.chooseClass(workspace.getAllClasses(), plan.assumptions());
+            IntList faults = DeathPlanner.replaceCrashes(workspace, classIndex, plan);
+            CounterRepair witness = tried.add(faults) ? tryFaults(key, faults, plan.assumptions()) : null;
+            if (witness != null) {
+                return witness;
+            }
         }
-        // A test may come too early to see any addition. In the retry of an enclosing call it comes later.
+        boolean needsAdditions =
+                plan.assumptions().stream().anyMatch(test -> test.result() && test.test() instanceof Child.CounterTest);
+        return needsAdditions ? tryInRetries(key, route, plan) : null;
+    }
+
+    /** A test may come too early to see any addition. In the retry of an enclosing call it comes later. */
+    private @Nullable CounterRepair tryInRetries(long key, Route route, Route.Plan plan) {
+        CounterRepair witness = null;
         int tryCount = 0;
-        for (Route.HandlerRoute caller = route.caller();
-                caller != null && tryCount < MAX_RETRY_ROUTES;
-                caller = caller.route().caller()) {
+        for (Route.HandlerRoute caller = route.caller;
+                caller != null && tryCount < MAX_RETRY_ROUTES && witness == null;
+                caller = caller.route().caller) {
             Route retry = routes.findRetryRoute(caller.rule());
             if (retry != null) {
                 tryCount++;
-                if (tryInRetry(key, route, caller.route().site(), retry)) {
-                    return true;
-                }
+                witness = tryInRetry(key, plan, caller.route().site, retry);
             }
         }
-        return false;
+        return witness;
     }
 
-    private boolean tryInRetry(long key, Route route, Site firstSite, Route retry) {
+    private @Nullable CounterRepair tryInRetry(long key, Route.Plan plan, Site firstSite, Route retry) {
         SiteTree sites = workspace.sites;
-        IntList moved = IntArrayList.toList(
-                route.separateFaults().intStream().map(fault -> sites.moveFault(fault, firstSite, retry.site())));
-        List<TestResult> assumptions = route.assumptions().stream()
-                .map(test -> new TestResult(
-                        sites.moveSite(test.site(), firstSite, retry.site()), test.test(), test.result()))
+        IntList moved =
+                IntArrayList.toList(plan.faults().intStream().map(fault -> sites.moveFault(fault, firstSite, retry.site)));
+        List<TestResult> assumptions = plan.assumptions().stream()
+                .map(test -> new TestResult(sites.moveSite(test.site(), firstSite, retry.site), test.test(), test.result()))
                 .toList();
-        return tryFaults(key, Route.unionFaults(retry.faults(), moved), assumptions);
+        IntList retryFaults = retry.getPlan(Route.Variant.DIRECT, workspace.scenario).faults();
+        return tryFaults(key, Route.unionFaults(retryFaults, moved), assumptions);
     }
 
-    private boolean tryFaults(long key, IntList faults, List<TestResult> assumptions) {
-        return new CounterRepair(workspace, routes, job, key, assumptions).injectWitness(faults);
+    private @Nullable CounterRepair tryFaults(long key, IntList faults, List<TestResult> assumptions) {
+        CounterRepair repair = new CounterRepair(workspace, routes, job, key, assumptions);
+        return repair.injectWitness(faults) ? repair : null;
     }
 }

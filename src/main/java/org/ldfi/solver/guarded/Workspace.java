@@ -40,7 +40,8 @@ final class Workspace {
     final SiteTree sites;
     final BoundEvaluator evaluator;
     final IncompleteRuns incompleteRuns;
-    /** If false, searches derive every set that the runs reach. The bounds do not cover crashes in mid-run. */
+    final DeathAssumptions deaths;
+    /** If false, searches derive every set that the runs reach. */
     final boolean usesBounds;
 
     final RequestGroups requestGroups;
@@ -52,7 +53,7 @@ final class Workspace {
     private final List<long[]> attributesByClass = new ArrayList<>();
 
     Workspace(SearchOptions options, RequestGroups requestGroups, Lineage.Domain domain, boolean usesBounds) {
-        this.usesBounds = usesBounds && !options.filter().hasMidRunCrash();
+        this.usesBounds = usesBounds;
         this.requestGroups = requestGroups;
         this.options = options;
         this.domain = domain;
@@ -60,6 +61,7 @@ final class Workspace {
         scenario = new Scenario(graph, options.filter());
         sites = scenario.getSites();
         evaluator = new BoundEvaluator(scenario);
+        deaths = new DeathAssumptions(scenario);
         deriver = new Deriver(scenario, Deriver.AtHypothesis.STOP);
         predictor = new Deriver(scenario, Deriver.AtHypothesis.GUESS);
         for (int classIndex = 0; classIndex < domain.classes().size(); classIndex++) {
@@ -122,6 +124,11 @@ final class Workspace {
         return deriver.deriveRun();
     }
 
+    /** Returns whether the last derived run belongs to the search's current branch. */
+    boolean agreesWithAssumedDeaths() {
+        return deaths.agreesWith(deriver.getDeadVariables());
+    }
+
     /** Derives the run with a guess at each hypothesis, to learn which hypotheses it would probably reach. */
     Derivation predictRun(int classIndex) {
         scenario.setAttributes(List.of(attributesByClass.get(classIndex)));
@@ -164,8 +171,9 @@ final class Workspace {
     boolean isCrash(int fault) {
         return fault < 0
                 ? SiteTree.isMidRunCrash(fault)
-                : graph.getVariables().get(fault) instanceof Fault value
-                        && value.kind().isCrash();
+                : graph.findDeathCounter(fault) != null
+                        || (graph.getVariables().get(fault) instanceof Fault value
+                                && value.kind().isCrash());
     }
 
     int countCrashes(IntList faults) {
@@ -178,10 +186,7 @@ final class Workspace {
 
     /** Returns the undecided faults that can change {@code run} at or below {@code top}, in the order of the run. */
     IntList listReachedFaults(Derivation run, Site top) {
-        IntSet faults = new IntLinkedOpenHashSet();
-        collectFaults(run, sites.getRoot(), top, faults);
-        faults.removeIf((int fault) -> !scenario.isUndecided(fault));
-        return new IntArrayList(faults);
+        return ReachedFaults.listAll(scenario, run, top);
     }
 
     /** Estimates the number of sets that add up to {@code budget} faults to the injected ones in {@code run}. */
@@ -196,34 +201,5 @@ final class Workspace {
 
     long getWorkCount() {
         return scenario.getMeter().getCount();
-    }
-
-    private void collectFaults(Derivation run, Site site, Site top, IntSet faults) {
-        for (Derivation.Step step : run.steps) {
-            Site inner = site;
-            if (step.child() instanceof Child.Rpc rpc) {
-                inner = sites.getChild(site, rpc.nameId);
-                if (!top.contains(inner)) {
-                    if (inner.contains(top)) {
-                        collectFaults(step.run(), inner, top, faults);
-                    }
-                    continue;
-                }
-                faults.addAll(IntList.of(rpc.refusingFaults));
-                faults.addAll(IntList.of(rpc.blockingFaults));
-                faults.add(inner.getFault(Site.REQUEST));
-                faults.add(inner.getFault(Site.RESPONSE));
-                if (inner.isUndecided(Site.CRASH_AT_END)
-                        && step.run().steps.length > 0
-                        && step.run().steps[0].run().isEnded()) {
-                    faults.add(inner.getFault(Site.CRASH_AT_END));
-                }
-            } else if (step.child() instanceof Child.Internal internal
-                    && internal.stepNameId >= 0
-                    && top.contains(site)) {
-                faults.add(sites.getChild(site, internal.stepNameId).getFault(Site.CRASH_AT_START));
-            }
-            collectFaults(step.run(), inner, top, faults);
-        }
     }
 }

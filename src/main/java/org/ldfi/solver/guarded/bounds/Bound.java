@@ -3,6 +3,7 @@ package org.ldfi.solver.guarded.bounds;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Bits;
+import org.ldfi.lineage.graph.Counter;
 
 /**
  * Covers the runs of a span that end alike and use at least the same number of undecided faults.
@@ -26,6 +27,12 @@ public final class Bound {
     int sharedCount;
     /** Each covered run uses at least {@link #sharedCount} of these variables. */
     long[] sharedFaults = NO_FAULTS;
+    /**
+     * How many of those are deaths that cause a timeout before the span ends. A death happens at one time, so spans
+     * that follow each other cannot share it.
+     */
+    int deathCount;
+
     /** The range of the duration, or of the time until the hypothesis. */
     long minMs;
 
@@ -91,6 +98,11 @@ public final class Bound {
         return events != null && events.needsAdditions();
     }
 
+    /** Returns whether the runs may add to the tracked {@code counter}. */
+    public boolean hasAddition(Counter counter) {
+        return events != null && events.hasAddition(counter);
+    }
+
     boolean isUndetermined() {
         return tag == UNKNOWN;
     }
@@ -118,6 +130,7 @@ public final class Bound {
         bound.dropCount = dropCount;
         bound.sharedCount = sharedCount;
         bound.sharedFaults = sharedFaults;
+        bound.deathCount = deathCount;
         bound.minMs = newMinMs;
         bound.maxMs = newMaxMs;
         bound.events = events;
@@ -137,10 +150,35 @@ public final class Bound {
         return bound;
     }
 
+    /** Returns a copy for a span that does not wait for these runs. */
+    Bound abandon() {
+        Bound bound = copy(0, 0, 0);
+        bound.events = events == null ? null : events.endAt(0);
+        bound.deathCount = 0;
+        return bound;
+    }
+
+    /** Returns a bound whose additions may never happen. */
+    Bound makeUncertain() {
+        if (events == null) {
+            return this;
+        }
+        Bound bound = copy(tag, minMs, maxMs);
+        bound.events = events.makeUncertain();
+        return bound;
+    }
+
+    Bound markGoal() {
+        Bound bound = copy(tag, minMs, maxMs);
+        bound.reachesGoal = true;
+        return bound;
+    }
+
     /** Returns whether this bound covers every run of {@code other}, which is in the same chain. */
     boolean covers(Bound other) {
         return dropCount <= other.dropCount
                 && sharedCount <= other.sharedCount
+                && deathCount <= other.deathCount
                 && (minMs <= other.minMs || isUndetermined())
                 && maxMs >= other.maxMs
                 && (sharedCount == 0 || Bits.containsAll(sharedFaults, other.sharedFaults))

@@ -11,6 +11,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Action;
 import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.RaceTally;
 import org.ldfi.lineage.graph.Rule;
@@ -42,6 +43,7 @@ public final class BoundEvaluator {
 
     private final Scenario scenario;
     private final NetworkBounds network;
+    private final DeathBounds deaths;
     private final RuleCache<Bound[]> cache;
     private final boolean[] containsGoal;
     private final List<Rule> goalAncestors = new ArrayList<>();
@@ -53,6 +55,7 @@ public final class BoundEvaluator {
         this.scenario = scenario;
         int ruleCount = scenario.getGraph().getRules().size();
         network = new NetworkBounds(scenario);
+        deaths = new DeathBounds(scenario, network);
         cache = new RuleCache<>(10_000 + 4 * ruleCount);
         containsGoal = new boolean[ruleCount];
     }
@@ -68,20 +71,26 @@ public final class BoundEvaluator {
     }
 
     public Bound[] boundRule(Rule rule, Site site, long context, int budget) {
+        return boundRule(rule, site, context, budget, null);
+    }
+
+    /** @param dying the death counter of the rule's own instance, to bound runs that its death truncates */
+    private Bound[] boundRule(Rule rule, Site site, long context, int budget, @Nullable Counter dying) {
         long inputHash = scenario.hashDecisions(rule, site, context)
+                + (dying == null ? 0 : Keys.combine(-1, scenario.isOn(dying.variable) ? dying.variable : -1))
                 + Keys.combine(
                         budget,
                         containsGoal[rule.index] ? 2 * goalVersion + Math.min(1, scenario.getTrackedCount()) : 0);
         Bound[] bounds = cache.get(rule, inputHash);
         if (bounds == null) {
-            bounds = new RuleEvaluation(rule, site, context, budget, null).evaluate();
+            bounds = new RuleEvaluation(rule, site, context, budget, dying, null).evaluate();
             cache.put(rule, inputHash, bounds);
         }
         return bounds;
     }
 
     public void inspectRule(Rule rule, Site site, long context, int budget, Listener listener) {
-        new RuleEvaluation(rule, site, context, budget, listener).evaluate();
+        new RuleEvaluation(rule, site, context, budget, null, listener).evaluate();
     }
 
     private void markAncestors(Rule rule) {
@@ -92,20 +101,49 @@ public final class BoundEvaluator {
         }
     }
 
-    private Bound[] boundChild(Child child, Site site, long context, int budget) {
+    private Bound[] boundChild(Child child, Site site, long context, int budget, @Nullable Counter dying) {
         if (child instanceof Child.Internal internal) {
-            return boundRule(internal.rule, site, context, budget);
-        } else if (child instanceof Child.Rpc rpc) {
-            Site attempt = scenario.getSites().getChild(site, rpc.nameId);
-            Bound[] handler = network.mayRunHandler(rpc, attempt)
-                    ? boundRule(rpc.handler.rule, attempt, rpc.getHandlerContext(context), budget)
-                    : NONE;
-            scenario.getMeter().addWork(handler.length);
-            return network.boundRpc(rpc, attempt, handler, budget);
+            Bound[] bounds = boundRule(internal.rule, site, context, budget, dying);
+            return internal.stepNameId < 0
+                    ? bounds
+                    : deaths.boundStep(dying, scenario.getSites().getChild(site, internal.stepNameId), bounds);
         } else if (child instanceof Child.Deadline deadline) {
-            return network.boundDeadline(deadline, boundChild(deadline.operand, site, context, budget), budget);
+            return network.boundDeadline(deadline, boundChild(deadline.operand, site, context, budget, dying), budget);
         }
-        return network.boundLeaf(child);
+        Bound[] bounds;
+        if (child instanceof Child.Rpc rpc) {
+            Site attempt = scenario.getSites().getChild(site, rpc.nameId);
+            Bound[] answers = network.mayRunHandler(rpc, attempt)
+                    ? boundHandler(rpc, attempt, rpc.getHandlerContext(context), budget)
+                    : NONE;
+            scenario.getMeter().addWork(answers.length);
+            bounds = network.boundRpc(rpc, attempt, answers, budget);
+        } else {
+            bounds = network.boundLeaf(child);
+        }
+        return dying == null
+                ? bounds
+                : Arrays.stream(bounds).map(Bound::makeUncertain).toArray(Bound[]::new);
+    }
+
+    private Bound[] boundHandler(Child.Rpc rpc, Site site, long context, int budget) {
+        Rule handler = rpc.handler.rule;
+        Bound[] whole = boundRule(handler, site, context, budget);
+        if (rpc.deaths == null || scenario.isOff(rpc.deaths.variable)) {
+            return whole;
+        }
+        Bound[] truncated = scenario.isOn(rpc.deaths.variable) || scenario.hasTrackedCounter(handler)
+                ? boundRule(handler, site, context, budget, rpc.deaths)
+                : whole;
+        // Lineage holds no tombstone of an opaque span, so its truncation is a hypothesis.
+        boolean truncatesGoal = goalRule != null
+                && goalRule.isOpaque()
+                && goalRule.getHandler() == handler
+                && isGoalHypothesis.test(~goalRule.key);
+        if (truncatesGoal) {
+            truncated = Arrays.stream(truncated).map(Bound::markGoal).toArray(Bound[]::new);
+        }
+        return deaths.boundAnswers(rpc, rpc.deaths, site, whole, truncated, budget);
     }
 
     /** One walk over the states of a rule. */
@@ -114,17 +152,20 @@ public final class BoundEvaluator {
         private final Site site;
         private final long context;
         private final int budget;
+        private final @Nullable Counter dying;
         private final @Nullable Listener listener;
         private final BoundSet outcomes;
         private final Bound[][] termsByChild;
         private final Deque<State> pendingStates = new ArrayDeque<>();
         private final Deque<Bound[]> pendingPrefixes = new ArrayDeque<>();
 
-        RuleEvaluation(Rule rule, Site site, long context, int budget, @Nullable Listener listener) {
+        RuleEvaluation(
+                Rule rule, Site site, long context, int budget, @Nullable Counter dying, @Nullable Listener listener) {
             this.rule = rule;
             this.site = site;
             this.context = context;
             this.budget = budget;
+            this.dying = dying;
             this.listener = listener;
             outcomes = new BoundSet(budget);
             termsByChild = new Bound[rule.children.size()][];
@@ -219,7 +260,7 @@ public final class BoundEvaluator {
                     terms = new Bound[] {Bound.create(Bound.UNKNOWN, 0, null)};
                     terms[0].reachesGoal = isGoal(key);
                 } else {
-                    terms = boundChild(state.children[0], site, state.extendContext(context), budget);
+                    terms = boundChild(state.children[0], site, state.extendContext(context), budget, dying);
                 }
                 bounds.addBranch(
                         branch,
@@ -250,10 +291,7 @@ public final class BoundEvaluator {
         private void visitTimedStage(State state, Bound[] prefix) {
             long offsetMs = state.children[0].spec.offsetMs();
             for (Bound term : getTerms(state, state.children[0], prefix)) {
-                Bound started = term.isUndetermined() ? term : term.copy(0, 0, 0);
-                if (term.events != null && !term.isUndetermined()) {
-                    started.events = term.events.endAt(0);
-                }
+                Bound started = term.isUndetermined() ? term : term.abandon();
                 BoundSet joined = term.isUndetermined() ? outcomes : new BoundSet(budget);
                 scenario.getMeter().addWork(prefix.length);
                 for (Bound bound : prefix) {
@@ -287,7 +325,7 @@ public final class BoundEvaluator {
             }
             Bound[] terms = termsByChild[child.index];
             if (terms == null || rule.contextual) {
-                Bound[] bounds = boundChild(child, site, childContext, budget);
+                Bound[] bounds = boundChild(child, site, childContext, budget, dying);
                 terms = new Bound[bounds.length];
                 for (int index = 0; index < bounds.length; index++) {
                     Bound bound = bounds[index];

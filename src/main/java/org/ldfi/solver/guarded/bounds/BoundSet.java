@@ -41,6 +41,7 @@ final class BoundSet {
         }
         candidate.minMs = first.minMs + second.minMs;
         candidate.maxMs = first.maxMs + second.maxMs;
+        candidate.deathCount = first.deathCount + second.deathCount;
         addCombination(tag, first, second, CounterEvents.combineSequential(first, second), false);
     }
 
@@ -58,6 +59,7 @@ final class BoundSet {
             candidate.minMs = Math.max(first.minMs, second.minMs);
             candidate.maxMs = Math.max(first.maxMs, second.maxMs);
         }
+        candidate.deathCount = Math.max(first.deathCount, second.deathCount);
         addCombination(tag, first, second, CounterEvents.combineParallel(first, second), true);
     }
 
@@ -91,7 +93,9 @@ final class BoundSet {
         candidate.witnessSize = first.witnessSize + second.witnessSize;
         int fewer = Math.min(first.sharedCount, second.sharedCount);
         int commonCount = fewer == 0 ? 0 : Bits.countCommon(first.sharedFaults, second.sharedFaults);
-        for (int overlap = Math.min(fewer, commonCount); overlap >= 0; overlap--) {
+        int maxOverlap =
+                Math.min(Math.min(fewer, commonCount), first.sharedCount + second.sharedCount - candidate.deathCount);
+        for (int overlap = maxOverlap; overlap >= 0; overlap--) {
             candidate.sharedCount = first.sharedCount + second.sharedCount - overlap;
             if (candidate.getCost() > budget) {
                 return;
@@ -116,7 +120,9 @@ final class BoundSet {
         int chain = findChain(bound.reachesGoal ? key + GOAL_KEY : key);
         Bound sameCost = null;
         for (Bound other = chains[chain]; other != null; other = other.next) {
-            if (other.dropCount == bound.dropCount && other.sharedCount == bound.sharedCount) {
+            if (other.dropCount == bound.dropCount
+                    && other.sharedCount == bound.sharedCount
+                    && other.deathCount == bound.deathCount) {
                 sameCost = other;
             } else if (isRedundant(bound, other)) {
                 return;

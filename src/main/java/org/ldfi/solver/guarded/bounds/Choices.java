@@ -7,27 +7,46 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
-
 /** A {@link Witness} that is resolved against a site: fault numbers and assumptions, in the order of the run. */
-public record Choices(IntList drops, IntList sharedFaults, List<TestResult> assumptions) {
-    public static Choices resolve(@Nullable Witness witness, Site site, SiteTree sites) {
-        Choices choices = new Choices(new IntArrayList(), new IntArrayList(), new ArrayList<>());
-        choices.addWitness(witness, site, sites);
+public record Choices(IntList drops, IntList sharedFaults, List<TestResult> assumptions, List<Refusal> refusals) {
+    private static final int[] DIRECT_DROPS = {Site.RESPONSE, Site.REQUEST, Site.CRASH_AT_END};
+
+    /** An attempt that the shared fault {@code variable} hits. */
+    public record Refusal(Site site, int variable) {}
+
+    /** @param isDirect whether to replace the cause of each timeout with a fault on the attempt itself */
+    public static Choices resolve(@Nullable Witness witness, Site site, SiteTree sites, boolean isDirect) {
+        Choices choices = new Choices(new IntArrayList(), new IntArrayList(), new ArrayList<>(), new ArrayList<>());
+        choices.addWitness(witness, site, sites, isDirect);
         return choices;
     }
 
-    private void addWitness(@Nullable Witness witness, Site site, SiteTree sites) {
+    private void addWitness(@Nullable Witness witness, Site site, SiteTree sites, boolean isDirect) {
         if (witness instanceof Witness.Both both) {
-            addWitness(both.first(), site, sites);
-            addWitness(both.second(), site, sites);
+            addWitness(both.first(), site, sites, isDirect);
+            addWitness(both.second(), site, sites, isDirect);
         } else if (witness instanceof Witness.Below below) {
-            addWitness(below.inner(), sites.getChild(site, below.nameId()), sites);
+            addWitness(below.inner(), sites.getChild(site, below.nameId()), sites, isDirect);
+        } else if (witness instanceof Witness.Timeout timeout) {
+            addWitness(isDirect ? findDirectCause(timeout, site) : timeout.cause(), site, sites, isDirect);
         } else if (witness instanceof Witness.Drop drop) {
             drops.add(site.getFault(drop.drop()));
-        } else if (witness instanceof Witness.SharedFault fault && !sharedFaults.contains(fault.variable())) {
-            sharedFaults.add(fault.variable());
+        } else if (witness instanceof Witness.SharedFault fault) {
+            refusals.add(new Refusal(site, fault.variable()));
+            if (!sharedFaults.contains(fault.variable())) {
+                sharedFaults.add(fault.variable());
+            }
         } else if (witness instanceof Witness.Assumption assumption) {
             assumptions.add(new TestResult(site, assumption.test(), assumption.result()));
         }
+    }
+
+    private static Witness findDirectCause(Witness.Timeout timeout, Site site) {
+        for (int drop : DIRECT_DROPS) {
+            if (!site.isExcluded(drop)) {
+                return new Witness.Drop(drop);
+            }
+        }
+        return timeout.cause();
     }
 }

@@ -15,7 +15,7 @@ import org.ldfi.lineage.graph.Keys;
 record CounterEvent(Counter counter, Type type, int threshold, int count, long minMs, long maxMs, long overhangMs) {
     /** By counter and type, and then the strictest constraint first. */
     static final Comparator<CounterEvent> ORDER = (left, right) -> {
-        int order = left.counter.index - right.counter.index;
+        int order = left.counter.variable - right.counter.variable;
         order = order != 0 ? order : left.type.compareTo(right.type);
         order = order != 0 ? order : left.type == Type.FALSE_TEST ? left.count - right.count : right.count - left.count;
         order = order != 0 ? order : Long.compare(right.minMs, left.minMs);
@@ -46,7 +46,7 @@ record CounterEvent(Counter counter, Type type, int threshold, int count, long m
     }
 
     long hashSignature() {
-        return Keys.combine((long) threshold << 32 | count, counter.index << 2 | type.ordinal());
+        return Keys.combine((long) threshold << 32 | count, counter.variable << 2 | type.ordinal());
     }
 
     /**

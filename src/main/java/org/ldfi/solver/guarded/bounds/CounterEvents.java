@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
 
@@ -17,6 +16,7 @@ import org.ldfi.lineage.graph.Derivation;
  */
 final class CounterEvents {
     private static final CounterEvent[] NONE = {};
+    private static final long AFTER_FINAL_TESTS_MS = 2 * Derivation.NEVER_MS;
 
     /** The result of a combination in which a false test certainly sees too many additions. */
     static final CounterEvents INFEASIBLE = new CounterEvents(NONE);
@@ -44,11 +44,8 @@ final class CounterEvents {
         return new CounterEvents(new CounterEvent(counter, CounterEvent.Type.ADDITION, 0, 0, 0, 0, 0));
     }
 
-    /** Requires {@code test.atLeast > 0}. */
-    static CounterEvents ofTest(Child.CounterTest test, boolean result) {
-        Counter counter = test.counter;
-        int threshold = test.atLeast;
-        long timeMs = test.isFinal ? Derivation.NEVER_MS : 0;
+    /** Requires {@code threshold > 0}. */
+    static CounterEvents ofTest(Counter counter, int threshold, long timeMs, boolean result) {
         if (!result) {
             return new CounterEvents(
                     new CounterEvent(counter, CounterEvent.Type.FALSE_TEST, threshold, threshold - 1, timeMs, 0, 0));
@@ -60,6 +57,19 @@ final class CounterEvents {
 
     boolean needsAdditions() {
         return Arrays.stream(events).anyMatch(event -> event.type() == CounterEvent.Type.TRUE_TEST);
+    }
+
+    boolean hasAddition(Counter counter) {
+        return Arrays.stream(events)
+                .anyMatch(event -> event.type() == CounterEvent.Type.ADDITION && event.counter() == counter);
+    }
+
+    /** Returns these events with additions that may never happen. */
+    CounterEvents makeUncertain() {
+        return mapEvents(
+                event -> event.type() == CounterEvent.Type.ADDITION || event.type() == CounterEvent.Type.REACHED
+                        ? event.with(event.count(), event.minMs(), AFTER_FINAL_TESTS_MS, AFTER_FINAL_TESTS_MS)
+                        : event);
     }
 
     /** Returns the events of a span that starts earlier by a time in the given range and ends at least later. */
@@ -79,10 +89,9 @@ final class CounterEvents {
     /** Returns events that cover these and many others: no constraint, and additions that may happen at any time. */
     @Nullable
     CounterEvents weaken() {
-        long latestMs = 2 * Derivation.NEVER_MS;
         CounterEvent[] additions = Arrays.stream(events)
                 .filter(event -> event.type() == CounterEvent.Type.ADDITION)
-                .map(event -> event.with(0, 0, latestMs, latestMs))
+                .map(event -> event.with(0, 0, AFTER_FINAL_TESTS_MS, AFTER_FINAL_TESTS_MS))
                 .distinct()
                 .flatMap(event -> Collections.nCopies(event.counter().getMaxThreshold(), event).stream())
                 .toArray(CounterEvent[]::new);

@@ -3,6 +3,7 @@ package org.ldfi.solver.guarded.bounds;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
@@ -34,7 +35,7 @@ final class NetworkBounds {
             return new Bound[] {Bound.create(ResultTable.TIMEOUT, timeoutMs, null)};
         }
         BoundSet bounds = new BoundSet(budget);
-        for (Bound answer : handler) {
+        for (Bound answer : DeathBounds.addLateDeaths(handler, timeoutMs - 2 * rpc.kind.latencyMs())) {
             addResponse(bounds, rpc, site, answer);
         }
         if (scenario.isAnyOn(rpc.refusingFaults)) {
@@ -69,8 +70,8 @@ final class NetworkBounds {
 
     Bound[] boundDeadline(Child.Deadline deadline, Bound[] operand, int budget) {
         BoundSet bounds = new BoundSet(budget);
-        for (Bound bound : operand) {
-            addLimited(bounds, bound, deadline.timeoutMs);
+        for (Bound bound : DeathBounds.addLateDeaths(operand, deadline.timeoutMs)) {
+            addLimited(bounds, bound, deadline.timeoutMs, false);
         }
         return bounds.toArray();
     }
@@ -101,7 +102,8 @@ final class NetworkBounds {
         Bound bound =
                 Bound.create(result ? ResultTable.TRUE : ResultTable.FALSE, 0, new Witness.Assumption(test, result));
         if (scenario.isOn(test.counter.variable)) {
-            bound.events = CounterEvents.ofTest(test, result);
+            bound.events =
+                    CounterEvents.ofTest(test.counter, test.atLeast, test.isFinal ? Derivation.NEVER_MS : 0, result);
         } else if (result) {
             bound.assumedCount = 1;
         }
@@ -115,11 +117,11 @@ final class NetworkBounds {
     private void addResponse(BoundSet bounds, Child.Rpc rpc, Site site, Bound answer) {
         long timeoutMs = rpc.kind.timeoutMs();
         Bound returned = answer.pad(answer.tag, rpc.kind.latencyMs(), rpc.kind.latencyMs());
-        if (site.isInjected(Site.RESPONSE) && !answer.isUndetermined()) {
-            bounds.add(createTimeout(returned, timeoutMs, returned.plainWitness));
+        if (answer.tag == ResultTable.CRASHED || (site.isInjected(Site.RESPONSE) && !answer.isUndetermined())) {
+            bounds.add(createTimeout(returned, timeoutMs, markTimeout(returned.plainWitness)));
             return;
         }
-        addLimited(bounds, returned, timeoutMs);
+        addLimited(bounds, returned, timeoutMs, true);
         if (site.isUndecided(Site.RESPONSE) && !answer.isUndetermined()) {
             Bound dropped = createTimeout(returned, timeoutMs, Witness.combine(returned.plainWitness, DROP_RESPONSE));
             dropped.dropCount++;
@@ -132,7 +134,7 @@ final class NetworkBounds {
      * The bounds need to follow a run only up to its earliest hypothesis. So a hypothesis stops every enclosing span,
      * unless it lies in work that has already been abandoned.
      */
-    private void addLimited(BoundSet bounds, Bound bound, long timeoutMs) {
+    private void addLimited(BoundSet bounds, Bound bound, long timeoutMs, boolean isAttempt) {
         // What follows a timeout matters to a goal in the abandoned work only through tracked counters.
         boolean endsSearch = bound.isUndetermined() && bound.reachesGoal && scenario.getTrackedCount() == 0;
         if (endsSearch || bound.maxMs < timeoutMs || (bound.maxMs == timeoutMs && !bound.isUndetermined())) {
@@ -142,8 +144,12 @@ final class NetworkBounds {
         if (bound.minMs <= timeoutMs || bound.isUndetermined()) {
             bounds.add(bound.copy(bound.tag, bound.minMs, timeoutMs));
         }
-        bounds.add(
-                createTimeout(bound, timeoutMs, bound.minMs > timeoutMs ? bound.plainWitness : bound.slowestWitness));
+        Witness cause = bound.minMs > timeoutMs ? bound.plainWitness : bound.slowestWitness;
+        bounds.add(createTimeout(bound, timeoutMs, isAttempt ? markTimeout(cause) : cause));
+    }
+
+    private static @Nullable Witness markTimeout(@Nullable Witness cause) {
+        return cause == null ? null : new Witness.Timeout(cause);
     }
 
     private static Bound createTimeout(Bound abandoned, long timeoutMs, @Nullable Witness witness) {
@@ -153,7 +159,7 @@ final class NetworkBounds {
         return bound;
     }
 
-    private Bound createSharedFault(int result, long durationMs, int variable) {
+    Bound createSharedFault(int result, long durationMs, int variable) {
         if (singletons[variable] == null) {
             singletons[variable] = scenario.getGraph().createVariableSet();
             Bits.set(singletons[variable], variable, true);

@@ -68,7 +68,7 @@ final class RaceBounds {
                     int addedCount = getRank(term) >= 0 && term.maxMs <= offsetMs ? 1 : 0;
                     for (Bound bound : joined) {
                         if (bound.tag + addedCount < kind.minSuccess()) {
-                            next.addParallel(bound.tag + addedCount, bound, removeDuration(term));
+                            next.addParallel(bound.tag + addedCount, bound, term.abandon());
                         }
                     }
                 }
@@ -91,7 +91,7 @@ final class RaceBounds {
 
     /** Adds the runs that end when {@code decisive} does. Of several branches that end then, it has the last offset. */
     private void addDecidedBy(Branch decisive, Bound end, BoundSet outcomes) {
-        Bound first = removeDuration(end);
+        Bound first = end.abandon();
         first.tag = new Tally(1, 0, (int) end.tag).toTag();
         Bound[] joined = {first};
         for (Branch branch : branches) {
@@ -124,7 +124,7 @@ final class RaceBounds {
 
     /** Adds {@code term} as ending after, at and before {@code end}, wherever the two ranges allow it. */
     private void addStarted(BoundSet next, Bound bound, Bound term, Bound end) {
-        Bound started = removeDuration(term);
+        Bound started = term.abandon();
         int rank = getRank(term);
         if (rank < 0 || term.maxMs > end.minMs) {
             next.addParallel(bound.tag, bound, started);
@@ -156,7 +156,7 @@ final class RaceBounds {
                     Tally tally = Tally.ofTag(bound.tag);
                     int endedCount = tally.endedCount() + (getRank(term) >= 0 ? 1 : 0);
                     if (term.isUndetermined()) {
-                        next.addParallel(new Tally(endedCount, 1, tally.result()).toTag(), bound, removeDuration(term));
+                        next.addParallel(new Tally(endedCount, 1, tally.result()).toTag(), bound, term.abandon());
                     } else if (endedCount < kind.minSuccess()) {
                         int result = isSource ? (int) term.tag : tally.result();
                         next.addParallel(new Tally(endedCount, tally.earlierCount(), result).toTag(), bound, term);
@@ -186,11 +186,5 @@ final class RaceBounds {
 
     private int getRank(int result) {
         return kind.successes().indexOf(results.getName(result));
-    }
-
-    private static Bound removeDuration(Bound term) {
-        Bound bound = term.copy(0, 0, 0);
-        bound.events = term.events == null ? null : term.events.endAt(0);
-        return bound;
     }
 }

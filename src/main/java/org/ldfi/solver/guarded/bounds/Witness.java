@@ -20,6 +20,9 @@ public sealed interface Witness {
     /** Choices at or below the site of an rpc. */
     record Below(int nameId, Witness inner) implements Witness {}
 
+    /** Choices below an attempt, or on its instance, that make it time out. */
+    record Timeout(Witness cause) implements Witness {}
+
     /** The choices of two spans. */
     record Both(Witness first, Witness second) implements Witness {}
 
