@@ -12,6 +12,7 @@ import org.ldfi.lineage.graph.Deriver;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.LineageGraph;
 import org.ldfi.lineage.graph.Scenario;
+import org.ldfi.lineage.graph.SharedRuleCache;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
@@ -47,7 +48,7 @@ final class SetVerifier {
         scenario = new Scenario(graph, filter);
         scenario.setAttributes(
                 List.of(scenario.evaluateAttributes(lineage.options().requests().get(0))));
-        deriver = new Deriver(scenario, Deriver.AtHypothesis.STOP);
+        deriver = new Deriver(scenario, Deriver.AtHypothesis.STOP, new SharedRuleCache<>());
     }
 
     Site getRootSite() {

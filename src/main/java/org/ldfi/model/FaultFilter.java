@@ -58,6 +58,11 @@ public record FaultFilter(List<FaultKind> kinds, List<String> include, List<Stri
             return matchesEmpty(included) && !matchesEmpty(excluded);
         }
 
+        /** Returns whether every continuation gives this cursor again. */
+        public boolean isConstant() {
+            return Set.of("*").containsAll(included) && Set.of("*").containsAll(excluded);
+        }
+
         private static boolean matchesEmpty(Set<String> globs) {
             return globs.stream().anyMatch(glob -> glob.chars().allMatch(character -> character == '*'));
         }

@@ -59,18 +59,6 @@ public final class Bits {
         return count;
     }
 
-    /** Returns a hash of the intersection, which is 0 if it is empty. */
-    public static long hashCommon(long[] left, long[] right) {
-        long hash = 0;
-        for (int word = 0; word < left.length; word++) {
-            long common = left[word] & right[word];
-            if (common != 0) {
-                hash += Keys.combine(common, word);
-            }
-        }
-        return hash;
-    }
-
     public static int[] listIndexes(long[] bits) {
         return BitSet.valueOf(bits).stream().toArray();
     }

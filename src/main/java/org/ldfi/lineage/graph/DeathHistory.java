@@ -1,8 +1,8 @@
 package org.ldfi.lineage.graph;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ final class DeathHistory {
 
     void clear() {
         deathTimesMs.clear();
- deadVariables = IntArrays.EMPTY_ARRAY;
+        deadVariables = IntArrays.EMPTY_ARRAY;
     }
 
     /** Returns the first death, at or after {@code startMs}, of an instance that {@code rule} may call. */

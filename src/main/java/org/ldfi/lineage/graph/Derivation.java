@@ -16,7 +16,7 @@ public final class Derivation {
     /** Derivations share subtrees, so nested retries can describe a run that is exponentially larger than the heap. */
     private static final int MAX_HYPOTHESIS_COUNT = 10_000_000;
 
-    private static final Step[] NO_STEPS = {};
+    public static final Step[] NO_STEPS = {};
 
     /**
      * A child and its run.
@@ -72,7 +72,7 @@ public final class Derivation {
             // A refused request may arrive after its attempt has timed out.
             long latencyMs = step.child instanceof Child.Rpc rpc ? rpc.kind.latencyMs() : 0;
             lastEndMs = Math.max(lastEndMs, step.startMs + Math.max(latencyMs, step.run.extentMs));
- adds |= step.run.addFilter;
+            adds |= step.run.addFilter;
             tests |= step.run.testFilter;
             trueTests |= step.run.trueFilter;
             if (step.child instanceof Child.CounterAdd add) {
@@ -84,7 +84,7 @@ public final class Derivation {
         }
         undetermined = anyHypothesis;
         spanCount = count;
- extentMs = Math.min(NEVER_MS, lastEndMs);
+        extentMs = Math.min(NEVER_MS, lastEndMs);
         addFilter = adds;
         testFilter = tests;
         trueFilter = trueTests;

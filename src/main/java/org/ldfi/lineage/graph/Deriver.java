@@ -33,16 +33,19 @@ public final class Deriver {
     private final AtHypothesis atHypothesis;
     private final CounterHistory history;
     private final DeathHistory deaths;
+    private final SharedRuleCache<Derivation> faultFreeRuns;
     private final RuleCache<Derivation> cache;
     private final List<Derivation.Step> stepStack = new ArrayList<>();
 
-    public Deriver(Scenario scenario, AtHypothesis atHypothesis) {
+    /** @param faultFreeRuns the runs with no fault and no true counter test, for derivers with this {@code atHypothesis} */
+    public Deriver(Scenario scenario, AtHypothesis atHypothesis, SharedRuleCache<Derivation> faultFreeRuns) {
+        this.faultFreeRuns = faultFreeRuns;
         this.scenario = scenario;
         this.graph = scenario.getGraph();
         this.atHypothesis = atHypothesis;
         history = new CounterHistory(graph.getCounters());
         deaths = new DeathHistory(scenario);
-        cache = new RuleCache<>(20_000 + 2 * graph.getRules().size());
+        cache = new RuleCache<>(5_000 + graph.getRules().size() / 2);
     }
 
     /** Derives the run of the injected faults. Every attribute test must be decided. */
@@ -54,8 +57,8 @@ public final class Deriver {
         deaths.clear();
         for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
             Derivation root = deriveRule(graph.getRoot(), scenario.getSites().getRoot(), 0, 0);
-            history.loadAdditions(root);
-            if (!deaths.updateFrom(root) && history.agreesWith(root, 0)) {
+            boolean countersChanged = history.loadAdditions(root);
+            if (!deaths.updateFrom(root) && (!countersChanged || history.agreesWith(root, 0))) {
                 return root;
             }
         }
@@ -70,22 +73,37 @@ public final class Deriver {
     private Derivation deriveRule(Rule rule, Site site, long context, long startMs) {
         long injectionHash = scenario.hashInjections(rule, site, context);
         long inputHash = injectionHash + deaths.hashDeaths(rule, startMs, startMs);
-        Derivation run = cache.get(rule, inputHash);
         // A run that is over before the next death is the same whenever that death comes.
         long nextDeathMs = deaths.findNextDeathMs(rule, startMs);
-        long spanningHash = nextDeathMs == Long.MAX_VALUE ? 0 : injectionHash + deaths.hashDeaths(rule, startMs, Long.MAX_VALUE);
-        if (nextDeathMs < Long.MAX_VALUE && (run == null || startMs + run.extentMs >= nextDeathMs)) {
-            run = cache.get(rule, spanningHash);
+        Derivation run = inputHash == 0 ? faultFreeRuns.get(rule) : null;
+        if (run != null && isValid(run, startMs, nextDeathMs)) {
+            return run;
         }
-        if (run == null || !history.agreesWith(run, startMs)) {
+        run = cache.get(rule, inputHash);
+        if (run != null && isValid(run, startMs, nextDeathMs)) {
+            return run;
+        }
+        long spanningHash = injectionHash + deaths.hashDeaths(rule, startMs, Long.MAX_VALUE);
+        run = spanningHash == inputHash ? null : cache.get(rule, spanningHash);
+        if (run != null && isValid(run, startMs, Long.MAX_VALUE)) {
+            return run;
+        }
+        State first = rule.initialState;
+        run = first != null && first.action instanceof Action.Race race
+                ? deriveRace(first, race.kind(), site, context, startMs)
+                : followAlternatives(rule, site, context, startMs);
+        long hash = startMs + run.extentMs < nextDeathMs ? inputHash : spanningHash;
+        if (hash == 0 && run.trueFilter == 0) {
+            faultFreeRuns.put(rule, run);
+        } else {
             scenario.getMeter().addWork(WORK_PER_RULE);
-            State first = rule.initialState;
-            run = first != null && first.action instanceof Action.Race race
-                    ? deriveRace(first, race.kind(), site, context, startMs)
-                    : followAlternatives(rule, site, context, startMs);
-            cache.put(rule, startMs + run.extentMs < nextDeathMs ? inputHash : spanningHash, run);
+            cache.put(rule, hash, run);
         }
         return run;
+    }
+
+    private boolean isValid(Derivation run, long startMs, long nextDeathMs) {
+        return startMs + run.extentMs < nextDeathMs && history.agreesWith(run, startMs);
     }
 
     private Derivation followAlternatives(Rule rule, Site site, long context, long startMs) {

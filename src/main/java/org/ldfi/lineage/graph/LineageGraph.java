@@ -1,10 +1,9 @@
 package org.ldfi.lineage.graph;
 
-import org.ldfi.solver.guarded.bounds.Bound;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -44,6 +43,7 @@ public final class LineageGraph {
     private final List<FaultKind> faultKinds;
     private final Rule root;
     private boolean opaqueRuleSeen;
+    private int revision;
 
     /** An {@link Action.Prefix}, whose stage is the action of {@code state}. */
     record KnownPrefix(State state, long horizonMs) {}
@@ -120,6 +120,7 @@ public final class LineageGraph {
 
     /** Adds the alternatives that are new. A fragment lists a rule's states after the state that starts the rule. */
     void mergeFragment(Fragment fragment) {
+        revision++;
         for (ActionMessage action : fragment.getActionsList()) {
             actions.putIfAbsent(action.getKey(), ActionCodec.decodeAction(action));
         }
@@ -146,6 +147,9 @@ public final class LineageGraph {
                 source.addSuccessor(guard, createState(key, source.rule, action));
             }
         }
+        if (root.variables.length != createVariableSet().length) {
+            rules.forEach(this::markChanged);
+        }
         boolean[] summarized = new boolean[rules.size()];
         rules.forEach(rule -> summarizeRule(rule, summarized));
     }
@@ -161,6 +165,7 @@ public final class LineageGraph {
         opaqueRuleSeen |= action instanceof Action.SelectByContext;
         State state = new State(key, rule, action, children, result);
         states.put(key, state);
+        markChanged(rule);
         return state;
     }
 
@@ -233,6 +238,7 @@ public final class LineageGraph {
     private Rule getOrCreateRule(RuleScope scope) {
         return rulesByKey.computeIfAbsent(scope.key(), key -> {
             rules.add(new Rule(scope, rules.size()));
+            markChanged(rules.get(rules.size() - 1));
             return rules.get(rules.size() - 1);
         });
     }
@@ -244,8 +250,15 @@ public final class LineageGraph {
         });
     }
 
+    private void markChanged(Rule rule) {
+        if (rule.revision != revision) {
+            rule.revision = revision;
+            rule.parents.forEach(this::markChanged);
+        }
+    }
+
     private void summarizeRule(Rule rule, boolean[] summarized) {
-        if (!summarized[rule.index]) {
+        if (rule.revision == revision && !summarized[rule.index]) {
             summarized[rule.index] = true;
             rule.variables = createVariableSet();
             rule.contextual = rule.isOpaque();

@@ -26,12 +26,20 @@ public final class Rule {
     /** Whether spans of the same instance may go on after this one has ended. */
     public boolean abandonsWork;
 
+    /** The last revision of the graph that changed this rule or one below it. */
+    int revision;
+
     final RuleScope scope;
 
     Rule(RuleScope scope, int index) {
         this.scope = scope;
         this.key = scope.key();
         this.index = index;
+    }
+
+    /** Returns a rank that is greater than that of each rule that starts this one. */
+    public long getTopologicalRank() {
+        return (long) scope.depth() << Integer.SIZE | index;
     }
 
     /** Returns the handler that this rule is nested in, which may be this rule, or else the root. */

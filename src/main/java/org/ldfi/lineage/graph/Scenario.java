@@ -19,25 +19,28 @@ public final class Scenario {
     private final WorkMeter meter = new WorkMeter();
     private final IntArrayList injectedFaults = new IntArrayList();
     private final IntList attributeVariables = new IntArrayList();
-    private final long[] on;
-    private final long[] off;
-    /** The variables that a derivation reads: all but the counters. */
-    private final long[] onWithoutCounters;
+    private final long[] outOfScope;
+    private final VariableSet tracked;
+    private final VariableSet off;
 
-    private final IntList trackedVariables = new IntArrayList();
+    /** The variables that a derivation reads: all that are on, but for the counters. */
+    private final VariableSet on;
+
+    private int trackedCount;
     private int midRunCrashCount;
 
     public Scenario(LineageGraph graph, FaultFilter filter) {
         this.graph = graph;
         sites = new SiteTree(graph, filter);
-        on = graph.createVariableSet();
-        off = graph.createVariableSet();
-        onWithoutCounters = graph.createVariableSet();
+        outOfScope = graph.createVariableSet();
+        tracked = new VariableSet(graph);
+        off = new VariableSet(graph);
+        on = new VariableSet(graph);
         Predicate<Fault> isInScope = filter.toPredicate();
         for (int variable = 0; variable < graph.getVariables().size(); variable++) {
             Object value = graph.getVariables().get(variable);
             if (value instanceof Fault fault) {
-                Bits.set(off, variable, !isInScope.test(fault));
+                Bits.set(outOfScope, variable, !isInScope.test(fault));
             } else if (value instanceof SpanKind.AttributeTest) {
                 attributeVariables.add(variable);
             }
@@ -73,16 +76,16 @@ public final class Scenario {
     }
 
     public boolean isOn(int variable) {
-        return Bits.get(on, variable);
+        return on.contains(variable) || tracked.contains(variable);
     }
 
     public boolean isOff(int variable) {
-        return Bits.get(off, variable);
+        return off.contains(variable) || Bits.get(outOfScope, variable);
     }
 
     public boolean isAnyOn(int[] variables) {
         for (int variable : variables) {
-            if (isOn(variable)) {
+            if (on.contains(variable)) {
                 return true;
             }
         }
@@ -93,7 +96,7 @@ public final class Scenario {
     public boolean isUndecided(int number) {
         return number < 0
                 ? sites.getSite(number).isUndecided(SiteTree.getDrop(number))
-                : !Bits.get(on, number) && !Bits.get(off, number);
+                : !isOn(number) && !isOff(number);
     }
 
     /** Injects a fault that is not injected, or takes back one that is. */
@@ -104,7 +107,7 @@ public final class Scenario {
             injectedFaults.removeInt(injectedFaults.lastIndexOf(fault));
         }
         if (fault >= 0) {
-            setOn(fault, injected);
+            on.set(fault, injected);
         } else {
             sites.getSite(fault).injectedDrops ^= 1 << SiteTree.getDrop(fault);
             recordDropDecision(fault, injected ? 1 : -1, true);
@@ -125,7 +128,7 @@ public final class Scenario {
     /** Excludes an undecided fault, or takes back its exclusion. */
     public void setExcluded(int fault, boolean excluded) {
         if (fault >= 0) {
-            Bits.set(off, fault, excluded);
+            off.set(fault, excluded);
         } else {
             sites.getSite(fault).excludedDrops ^= 1 << SiteTree.getDrop(fault);
             recordDropDecision(fault, excluded ? 1 : -1, false);
@@ -133,27 +136,18 @@ public final class Scenario {
     }
 
     /** Tracks a counter that is not tracked, or stops tracking one that is. */
-    public void setTracked(Counter counter, boolean tracked) {
-        Bits.set(on, counter.variable, tracked);
-        if (tracked) {
-            trackedVariables.add(counter.variable);
-        } else {
-            trackedVariables.rem(counter.variable);
-        }
+    public void setTracked(Counter counter, boolean isTracked) {
+        tracked.set(counter.variable, isTracked);
+        trackedCount += isTracked ? 1 : -1;
     }
 
     public int getTrackedCount() {
-        return trackedVariables.size();
+        return trackedCount;
     }
 
     /** Returns whether a tracked counter occurs in {@code rule} or below it. */
     public boolean hasTrackedCounter(Rule rule) {
-        for (int index = 0; index < trackedVariables.size(); index++) {
-            if (Bits.get(rule.variables, trackedVariables.getInt(index))) {
-                return true;
-            }
-        }
-        return false;
+        return tracked.hashMembers(rule) != 0;
     }
 
     /** Returns the variables of the attribute tests that are true for {@code request}. */
@@ -176,14 +170,14 @@ public final class Scenario {
             for (long[] trueTests : requests) {
                 trueCount += Bits.get(trueTests, variable) ? 1 : 0;
             }
-            setOn(variable, trueCount == requests.size());
-            Bits.set(off, variable, trueCount == 0);
+            on.set(variable, trueCount == requests.size());
+            off.set(variable, trueCount == 0);
         }
     }
 
-    /** Returns a hash of all that a derivation of {@code rule} at {@code site} reads, apart from counter values. */
+    /** Returns a hash of all that a derivation of {@code rule} at {@code site} reads, apart from counters and deaths. It is 0 if that is nothing. */
     long hashInjections(Rule rule, Site site, long context) {
-        long hash = Bits.hashCommon(onWithoutCounters, rule.variables);
+        long hash = on.hashMembers(rule);
         for (int index = 0; index < site.decidedChildren.size(); index++) {
             Site child = site.decidedChildren.get(index);
             hash += (rule.rpcNameMask >> child.nameId & 1) * child.injectedHash;
@@ -191,19 +185,18 @@ public final class Scenario {
         return rule.contextual ? Keys.combine(hash, context) : hash;
     }
 
-    /** Returns a hash of every decision that matters to {@code rule} at {@code site}. */
+    /**
+     * Returns a hash of every decision that matters to {@code rule} at {@code site}. It is 0 if there is none, the rule
+     * has no context, and the filter acts below the site as it does below the root.
+     */
     public long hashDecisions(Rule rule, Site site, long context) {
-        long hash = Bits.hashCommon(on, rule.variables) + Long.rotateLeft(Bits.hashCommon(off, rule.variables), 31);
+        long hash = on.hashMembers(rule) + tracked.hashMembers(rule) + Long.rotateLeft(off.hashMembers(rule), 31);
         for (int index = 0; index < site.decidedChildren.size(); index++) {
             Site child = site.decidedChildren.get(index);
             hash += (rule.rpcNameMask >> child.nameId & 1) * (child.injectedHash + child.excludedHash);
         }
-        return Keys.combine(rule.contextual ? Keys.combine(hash, context) : hash, site.filterState);
-    }
-
-    private void setOn(int variable, boolean value) {
-        Bits.set(on, variable, value);
-        Bits.set(onWithoutCounters, variable, value);
+        hash = rule.contextual ? Keys.combine(hash, context) : hash;
+        return site.filterState == 0 ? hash : Keys.combine(hash, site.filterState);
     }
 
     private void recordDropDecision(int fault, int change, boolean isInjection) {

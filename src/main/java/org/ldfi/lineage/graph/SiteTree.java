@@ -41,10 +41,29 @@ public final class SiteTree {
         return sites.get(0);
     }
 
-    /** Returns a site outside the run's tree, below which the filter's globs exclude nothing. */
+    /** Returns whether the filter acts alike below every site. */
+    public boolean isUniform() {
+        return filterStates.getValues().get(0).stream().allMatch(FaultFilter.Cursor::isConstant);
+    }
+
+    /** Returns a site outside the run's tree, below which each fault is in scope that is so below any site. */
     public Site createDetachedSite() {
         FaultFilter kindsOnly = new FaultFilter(filter.kinds(), List.of(), List.of());
-        sites.add(new Site(sites.size(), null, -1, filterStates.internValue(createCursors(kindsOnly)), 0));
+        return createTop(isUniform() ? 0 : filterStates.internValue(createCursors(kindsOnly)));
+    }
+
+    /** Returns a site outside the run's tree, below which the filter acts as it does below the root. */
+    public Site createSecondRoot() {
+        return createTop(0);
+    }
+
+    /** Returns the site with the path of {@code foreign}, which may belong to the tree of another thread. */
+    public Site importSite(Site foreign) {
+        return foreign.parent == null ? getRoot() : getChild(importSite(foreign.parent), foreign.nameId);
+    }
+
+    private Site createTop(int filterState) {
+        sites.add(new Site(sites.size(), null, -1, filterState, 0));
         return sites.get(sites.size() - 1);
     }
 

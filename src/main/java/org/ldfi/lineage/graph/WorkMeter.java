@@ -1,6 +1,7 @@
 package org.ldfi.lineage.graph;
 
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 
 /** Counts the work of one thread without a clock, in units of about one combination of two bounds. */
 public final class WorkMeter {
@@ -26,6 +27,17 @@ public final class WorkMeter {
     public void setLimit(long newLimit) {
         limit = newLimit;
         nextCheck = 0;
+    }
+
+    /** Runs work whose result other threads share, so that the count does not depend on which thread does it. */
+    public <T> T runUncounted(Supplier<T> work) {
+        long savedCount = count;
+        long savedLimit = limit;
+        limit = Long.MAX_VALUE;
+        T result = work.get();
+        count = savedCount;
+        setLimit(savedLimit);
+        return result;
     }
 
     /** @throws CancellationException if the thread is interrupted, because its job is no longer needed */

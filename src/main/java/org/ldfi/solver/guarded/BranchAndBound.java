@@ -158,7 +158,7 @@ final class BranchAndBound {
         }
         Derivation run = workspace.deriveRun(classes.nextSetBit(0));
         return SECOND_COUNTER_COST * Math.pow(FURTHER_COUNTER_FACTOR, scenario.getTrackedCount() - 1.0)
-                < workspace.estimateSupersetCount(run, budget) * run.spanCount;
+                < workspace.estimateSetCount(budget) * run.spanCount;
     }
 
     private IntList listReachedFaults(BitSet classes, Site top) {
@@ -212,9 +212,10 @@ final class BranchAndBound {
         IntSet reached = new IntLinkedOpenHashSet();
         for (int classIndex : classes.stream().toArray()) {
             Derivation run = workspace.deriveRun(classIndex);
-            reached.addAll(workspace.deaths.countMissingFaults() < budget
-                    ? workspace.listReachedFaults(run, workspace.sites.getRoot())
-                    : ReachedFaults.listDeaths(scenario, run, workspace.deaths.getRequired()));
+            reached.addAll(
+                    workspace.deaths.countMissingFaults() < budget
+                            ? workspace.listReachedFaults(run, workspace.sites.getRoot())
+                            : ReachedFaults.listDeaths(scenario, run, workspace.deaths.getRequired()));
         }
         return visitBranches(new IntArrayList(reached), classes, budget);
     }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
@@ -42,7 +43,7 @@ final class CounterRepair {
     final int classIndex;
 
     private final Workspace workspace;
-    private final RouteMap routes;
+    private final Function<Counter, List<Placement>> plannedAdditions;
     private final Job job;
     private final long hypothesisKey;
     private final Set<TestResult> assumptions;
@@ -52,9 +53,14 @@ final class CounterRepair {
     private List<Derivation.Hypothesis> hypotheses = List.of();
     private boolean isInfeasible;
 
-    CounterRepair(Workspace workspace, RouteMap routes, Job job, long hypothesisKey, List<TestResult> assumptions) {
+    CounterRepair(
+            Workspace workspace,
+            Function<Counter, List<Placement>> plannedAdditions,
+            Job job,
+            long hypothesisKey,
+            List<TestResult> assumptions) {
         this.workspace = workspace;
-        this.routes = routes;
+        this.plannedAdditions = plannedAdditions;
         this.job = job;
         this.hypothesisKey = hypothesisKey;
         this.assumptions = new HashSet<>(assumptions);
@@ -134,9 +140,9 @@ final class CounterRepair {
                             addition.site(), site -> !site.contains(contradicting.site()), Site::getParent))
                     .forEach(site -> moves.add(IntList.of(site.getFault(Site.REQUEST))));
         } else {
-            routes.getAdditionRoutes(test.counter).stream()
-                    .filter(route -> route.timeMs < beforeMs)
-                    .map(route -> route.getPlan(Route.Variant.DIRECT, workspace.scenario).faults())
+            plannedAdditions.apply(test.counter).stream()
+                    .filter(addition -> addition.timeMs() < beforeMs)
+                    .map(Placement::faults)
                     .filter(move -> !faults.containsAll(move))
                     .limit(ADDITION_ROUTES_PER_STEP)
                     .forEach(moves::add);

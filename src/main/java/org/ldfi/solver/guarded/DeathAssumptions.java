@@ -28,10 +28,10 @@ final class DeathAssumptions {
         scenario.setTracked(deaths, isRequired);
         if (isRequired) {
             required.add(deaths);
- earlierCrashCounts.add(scenario.getMidRunCrashCount());
+            earlierCrashCounts.add(scenario.getMidRunCrashCount());
         } else {
             required.remove(deaths);
- earlierCrashCounts.popInt();
+            earlierCrashCounts.popInt();
         }
     }
 

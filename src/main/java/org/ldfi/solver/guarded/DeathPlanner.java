@@ -11,6 +11,7 @@ import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.solver.guarded.bounds.Choices;
+
 /**
  * Replaces a plan's crashes with deaths that come as late as possible. A crash makes every caller of its instance
  * retry, which can use up a shared budget before the planned attempt needs it.
@@ -22,19 +23,21 @@ final class DeathPlanner {
     private DeathPlanner() {}
 
     /** Returns the faults of {@code plan}, with a death in place of each shared fault that only has to refuse. */
-    static IntList replaceCrashes(Workspace workspace, int classIndex, Route.Plan plan) {
+    static IntList replaceCrashes(Workspace workspace, int classIndex, RouteResolver.Plan plan) {
         IntList faults = new IntArrayList(plan.faults());
         plan.refusals().forEach(refusal -> faults.rem(refusal.variable()));
         for (Choices.Refusal refusal : plan.refusals()) {
             workspace.scenario.replaceInjected(faults);
             List<Attempt> attempts = new ArrayList<>();
             collectAttempts(workspace.predictRun(classIndex), workspace.sites.getRoot(), 0, workspace.sites, attempts);
-            Optional<Attempt> refused =
-                    attempts.stream().filter(attempt -> attempt.site == refusal.site()).findFirst();
+            Optional<Attempt> refused = attempts.stream()
+                    .filter(attempt -> attempt.site == refusal.site())
+                    .findFirst();
             if (refused.isPresent() && refused.get().endMs < 0) {
                 continue;
             }
-            int fault = refused.flatMap(attempt -> findLastDeath(attempts, attempt)).orElse(refusal.variable());
+            int fault =
+                    refused.flatMap(attempt -> findLastDeath(attempts, attempt)).orElse(refusal.variable());
             if (!faults.contains(fault) && workspace.graph.findDeathCounter(fault) == null) {
                 faults.add(fault);
             }
@@ -52,14 +55,16 @@ final class DeathPlanner {
                 .map(attempt -> attempt.site.getFault(Site.CRASH_AT_END));
     }
 
-    private static void collectAttempts(Derivation run, Site site, long startMs, SiteTree sites, List<Attempt> attempts) {
+    private static void collectAttempts(
+            Derivation run, Site site, long startMs, SiteTree sites, List<Attempt> attempts) {
         for (Derivation.Step step : run.steps) {
             Site inner = site;
             if (step.child() instanceof Child.Rpc rpc) {
                 inner = sites.getChild(site, rpc.nameId);
                 long arrivalMs = startMs + step.startMs() + rpc.kind.latencyMs();
                 Derivation.Step[] handlers = step.run().steps;
-                attempts.add(new Attempt(rpc, inner, arrivalMs, handlers.length == 0 ? -1 : arrivalMs + handlers[0].run().durationMs));
+                attempts.add(new Attempt(
+                        rpc, inner, arrivalMs, handlers.length == 0 ? -1 : arrivalMs + handlers[0].run().durationMs));
             }
             collectAttempts(step.run(), inner, startMs + step.startMs(), sites, attempts);
         }

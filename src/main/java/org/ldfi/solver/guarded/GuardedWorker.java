@@ -1,10 +1,13 @@
 package org.ldfi.solver.guarded;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.ldfi.lineage.graph.Lineage;
+import org.ldfi.lineage.graph.LineageGraph;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -20,6 +23,7 @@ public final class GuardedWorker implements StrategyWorker {
     private final SearchOptions options;
     private final RequestGroups requestGroups;
     private final Lineage lineage;
+    private final Map<LineageGraph, GraphCache> caches = new ConcurrentHashMap<>();
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     public GuardedWorker(SearchOptions options) {
@@ -41,6 +45,7 @@ public final class GuardedWorker implements StrategyWorker {
         lock.writeLock().lock();
         try {
             lineage.mergeDelta(SolverCodec.parseMessage(LineageDelta.parser(), delta));
+            caches.values().forEach(GraphCache::clearGraphValues);
         } finally {
             lock.writeLock().unlock();
         }
@@ -60,9 +65,14 @@ public final class GuardedWorker implements StrategyWorker {
 
     @Override
     public ByteString solveJob(ByteString job) {
-        return readLineage(() -> new JobSolver(options, requestGroups, SolverCodec.parseMessage(Job.parser(), job))
-                .solveDomains(lineage.listDomains())
+        return readLineage(() -> new JobSolver(SolverCodec.parseMessage(Job.parser(), job))
+                .solveDomains(lineage.listDomains(), this::createWorkspace)
                 .toByteString());
+    }
+
+    private Workspace createWorkspace(Lineage.Domain domain) {
+        GraphCache cache = caches.computeIfAbsent(domain.graph(), absent -> new GraphCache(options.maxFaults()));
+        return new Workspace(options, requestGroups, domain, cache, true);
     }
 
     private ByteString readLineage(Supplier<ByteString> reader) {

@@ -48,17 +48,21 @@ final class HypothesisGoal implements Goal {
     }
 
     /** Searches the job's selected rules, and returns the keys of those for which it reached the work limit. */
-    static LongList searchRules(Workspace workspace, Job job, CandidateSet candidates, Predicate<Rule> isSelected) {
+    static LongList searchRules(
+            Workspace workspace, Job job, RouteMap routes, CandidateSet candidates, Predicate<Rule> isSelected) {
         LongList unfinishedKeys = new LongArrayList();
         Site detachedSite = workspace.sites.createDetachedSite();
         int limit = job.getKind() == JobKind.PROVE ? 1 : Integer.MAX_VALUE;
         for (Rule rule : workspace.graph.getRules()) {
-            if (Parts.containsRule(job, rule) && isSelected.test(rule)) {
+            if (Parts.containsRule(job, rule)
+                    && (!routes.isComplete()
+                            || routes.getHypothesisKeys(rule).longStream().anyMatch(candidates::needsWitness))
+                    && isSelected.test(rule)) {
                 HypothesisGoal goal = new HypothesisGoal(workspace, rule, detachedSite, candidates, limit);
                 workspace.scenario.replaceInjected(IntList.of());
                 workspace.selectClasses(workspace.getAllClasses());
 
-                if (!goal.isSatisfied() && !goal.searchRule(job)) {
+                if (!goal.isSatisfied() && !goal.searchRule(job, routes)) {
                     unfinishedKeys.add(rule.key);
                 }
             }
@@ -67,10 +71,14 @@ final class HypothesisGoal implements Goal {
     }
 
     /** Returns false if the search stopped at the work limit. */
-    private boolean searchRule(Job job) {
+    private boolean searchRule(Job job, RouteMap routes) {
         if (!handler.contextual) {
             LongSet keys = new LongLinkedOpenHashSet();
-            workspace.evaluator.inspectRule(rule, detachedSite, 0, job.getSize(), (key, bounds) -> keys.add(key));
+            if (routes.isComplete()) {
+                keys.addAll(routes.getHypothesisKeys(rule));
+            } else {
+                workspace.evaluator.inspectRule(rule, detachedSite, 0, job.getSize(), (key, bounds) -> keys.add(key));
+            }
             keys.removeIf((long key) -> !candidates.needsWitness(key) || contradictsOwnAdditions(key, job.getSize()));
             if (keys.isEmpty()) {
                 return true;

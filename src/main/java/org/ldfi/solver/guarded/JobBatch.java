@@ -30,7 +30,7 @@ final class JobBatch {
     private final List<JobAnswer> answers = new ArrayList<>();
     private int candidateCount;
 
-    /** Opens {@code partCount} jobs that divide the rules. */
+    /** Opens {@code partCount} jobs that divide the rules, or the samples of an audit. */
     JobBatch(StrategyContext context, int workerCount, Job template, int partCount, boolean isFinal) {
         this.isFinal = isFinal;
         this.context = context;
@@ -39,6 +39,7 @@ final class JobBatch {
         for (int index = 0; index < partCount; index++) {
             openJob(template.toBuilder()
                     .setRules(Parts.createPart(index, partCount))
+                    .setSampleCount((template.getSampleCount() + index) / partCount)
                     .setRandomSeed(Keys.combine(template.getRandomSeed(), index))
                     .build());
         }

@@ -68,7 +68,7 @@ final class JobPlanner {
 
     JobBatch openBatch(JobKind kind, int size, boolean isFinal) {
         boolean isByRule = kind == JobKind.GATHER || kind == JobKind.PROVE;
-        int partCount = isByRule && (size > 1 || kind == JobKind.GATHER) ? countRuleParts() : 1;
+        int partCount = kind == JobKind.GATHER || (kind != JobKind.ENUMERATE && size > 1) ? countRuleParts() : 1;
         Job.Builder template = Job.newBuilder()
                 .setKind(kind)
                 .setSize(size)

@@ -1,18 +1,15 @@
 package org.ldfi.solver.guarded;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.ldfi.lineage.graph.BrokenPromiseException;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.WorkMeter;
-import org.ldfi.solver.RequestGroups;
-import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
-import org.ldfi.solver.guarded.proto.Packing;
 
 /** Solves one job for each domain of the lineage. */
 final class JobSolver {
@@ -23,22 +20,18 @@ final class JobSolver {
     private static final double WORK_PER_SET = 60;
     private static final long MIN_BOUNDS_WORK = 100_000;
 
-    private final SearchOptions options;
-    private final RequestGroups requestGroups;
     private final Job job;
     private final AnswerBuilder answer = new AnswerBuilder();
 
-    JobSolver(SearchOptions options, RequestGroups requestGroups, Job job) {
-        this.options = options;
-        this.requestGroups = requestGroups;
+    JobSolver(Job job) {
         this.job = job;
     }
 
-    JobAnswer solveDomains(List<Lineage.Domain> domains) {
+    JobAnswer solveDomains(List<Lineage.Domain> domains, Function<Lineage.Domain, Workspace> workspaceFactory) {
         SplittableRandom random = new SplittableRandom(job.getRandomSeed());
         try {
             for (int index = 0; index < domains.size(); index++) {
-                Workspace workspace = new Workspace(options, requestGroups, domains.get(index), true);
+                Workspace workspace = workspaceFactory.apply(domains.get(index));
                 if (job.getKind() == JobKind.AUDIT) {
                     int count = (job.getSampleCount() + index) / domains.size();
                     AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
@@ -68,15 +61,12 @@ final class JobSolver {
             workspace.scenario.getMeter().setLimit(MIN_BOUNDS_WORK + (long) exhaustiveWork);
             return searchWorkspace(workspace);
         } catch (WorkMeter.LimitException exception) {
-            return searchWorkspace(new Workspace(options, requestGroups, workspace.domain, false));
+            return searchWorkspace(workspace.createSibling(false));
         }
     }
 
     private double estimateExhaustiveWork(Workspace workspace) {
-        workspace.scenario.replaceInjected(IntList.of());
-        return WORK_PER_SET
-                * workspace.domain.classes().size()
-                * workspace.estimateSupersetCount(workspace.deriveRun(0), job.getSize());
+        return WORK_PER_SET * workspace.domain.classes().size() * workspace.estimateSetCount(job.getSize());
     }
 
     private boolean searchWorkspace(Workspace workspace) {
@@ -84,7 +74,8 @@ final class JobSolver {
             return FailureGoal.enumerateSets(workspace, job, answer);
         }
         CandidateSet candidates = new CandidateSet(workspace, job.hasPacking());
-        LongList unfinishedKeys = findWitnesses(workspace, candidates);
+        LongList unfinishedKeys = new WitnessSearch(workspace, job, candidates)
+                .findWitnesses(estimateExhaustiveWork(workspace) <= MAX_WORK_WITHOUT_LARGE_WITNESSES);
         workspace.scenario.getMeter().setLimit(Long.MAX_VALUE);
 
         answer.message
@@ -99,47 +90,8 @@ final class JobSolver {
         return true;
     }
 
-    /** Returns the keys of the rules whose searches are unfinished. */
-    private LongList findWitnesses(Workspace workspace, CandidateSet candidates) {
-        if (!workspace.usesBounds) {
-            BranchAndBound.search(workspace, new AnyHypothesisGoal(job, candidates), job);
-            return LongList.of();
-        }
-        if (job.getRuleKeysCount() == 0) {
-            // In a small space a proof is quick, and larger witnesses would only add rounds.
-            boolean isSmall = estimateExhaustiveWork(workspace) <= MAX_WORK_WITHOUT_LARGE_WITNESSES;
-            WitnessPlanner.planWitnesses(
-                    workspace, isSmall ? job.toBuilder().clearPacking().build() : job, candidates);
-        }
-        if (job.hasPacking()
-                && candidates.getCandidates().size() > job.getPacking().getSearchDeferralCount()) {
-            // The client's rules decide the outcome, so the first findings depend on them.
-            HypothesisGoal.searchRules(
-                    workspace,
-                    job.toBuilder().setSize(Math.min(1, job.getSize())).build(),
-                    candidates,
-                    rule -> rule.getHandler() == workspace.graph.getRoot());
-            return LongList.of();
-        }
-        LongList unfinishedKeys = HypothesisGoal.searchRules(workspace, job, candidates, rule -> true);
-        if (!unfinishedKeys.isEmpty()
-                && !job.hasPacking()
-                && job.getKind() == JobKind.GATHER
-                && job.getRuleKeysCount() == 0) {
-            // One run with a few more faults can save hours of proving that fewer do not reach a hypothesis.
-            candidates.allowLargeWitnesses();
-            Job large = job.toBuilder()
-                    .setRules(Parts.createPart(0, 1))
-                    .addAllRuleKeys(unfinishedKeys)
-                    .setPacking(Packing.getDefaultInstance())
-                    .build();
-            WitnessPlanner.planWitnesses(workspace, large, candidates);
-        }
-        return unfinishedKeys;
-    }
-
     private void addRuns(Workspace workspace, Packer.Pack pack) {
-        boolean isPacked = pack.witnessCount > 1 || !workspace.isInScope(pack.faults, options.maxFaults());
+        boolean isPacked = pack.witnessCount > 1 || !workspace.isInScope(pack.faults, workspace.options.maxFaults());
         for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
             answer.addRun(workspace, request, pack.faults).setSize(pack.size).setPacked(isPacked);
         }

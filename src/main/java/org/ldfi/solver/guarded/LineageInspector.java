@@ -69,7 +69,11 @@ public final class LineageInspector {
                 .orElseThrow();
         // A branch on an instance's death has no clause, because the death is not one fault.
         return new Workspace(
-                options, new RequestGroups(options), domain, !options.filter().hasMidRunCrash());
+                options,
+                new RequestGroups(options),
+                domain,
+                new GraphCache(options.maxFaults()),
+                !options.filter().hasMidRunCrash());
     }
 
     private void collectAlternatives(

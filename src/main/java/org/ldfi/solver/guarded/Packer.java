@@ -1,6 +1,7 @@
 package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
@@ -50,10 +51,17 @@ final class Packer {
     private final Deque<Candidate> queue = new ArrayDeque<>();
     private final List<Pack> packs = new ArrayList<>();
 
+    /** The hypotheses, the predicted run and the most hypotheses of the pack that is being extended. */
+    private ReachedHypotheses reached = new ReachedHypotheses();
+
+    private Derivation packRun;
+    private int packLimit;
+
     private Packer(Workspace workspace) {
         this.workspace = workspace;
         workspace.scenario.replaceInjected(IntList.of());
-        maxSpanCount = MAX_SPAN_GROWTH * workspace.predictRun(0).spanCount;
+        packRun = workspace.predictRun(0);
+        maxSpanCount = MAX_SPAN_GROWTH * packRun.spanCount;
     }
 
     /** Packs {@code candidates} as the job says, smallest first. Those that do not fit wait for the next round. */
@@ -110,7 +118,17 @@ final class Packer {
     }
 
     private void extendPack(Pack pack, int maxJoinCount) {
+        if (queue.isEmpty() || maxJoinCount == 0) {
+            return;
+        }
         workspace.scenario.replaceInjected(pack.faults);
+        packRun = workspace.predictRun(pack.classIndex);
+        reached = new ReachedHypotheses();
+        packLimit = reached.replaceRun(packRun)
+                .longStream()
+                .mapToInt(workspace.incompleteRuns::getPackLimit)
+                .min()
+                .orElse(Integer.MAX_VALUE);
         int joinCount = 0;
         int rejectionCount = 0;
         for (int left = queue.size(); left > 0 && joinCount < maxJoinCount && rejectionCount < MAX_REJECTIONS; left--) {
@@ -144,15 +162,27 @@ final class Packer {
         return fits;
     }
 
+    /** Makes {@code run} the pack's current run if it reaches the claims of both, and is within its pack limit. */
     private boolean reachesClaims(Derivation run, Pack pack, Candidate candidate) {
-        LongSet reached = new LongOpenHashSet(2 * pack.claims.size());
-        int packLimit = Integer.MAX_VALUE;
-        for (Derivation.Hypothesis hypothesis : run.listHypotheses()) {
-            reached.add(hypothesis.key());
-            packLimit = Math.min(packLimit, workspace.incompleteRuns.getPackLimit(hypothesis.key()));
+        int limit = packLimit;
+        boolean keepsClaims = true;
+        for (LongIterator keys = reached.replaceRun(run).iterator(); keys.hasNext(); ) {
+            long key = keys.nextLong();
+            if (reached.contains(key)) {
+                limit = Math.min(limit, workspace.incompleteRuns.getPackLimit(key));
+            } else {
+                keepsClaims &= !pack.claims.contains(key);
+            }
         }
-        return reached.size() <= packLimit
-                && reached.containsAll(candidate.claims())
-                && reached.containsAll(pack.claims);
+        boolean fits = keepsClaims
+                && reached.size() <= limit
+                && candidate.claims().longStream().allMatch(reached::contains);
+        if (fits) {
+            packRun = run;
+            packLimit = limit;
+        } else {
+            reached.replaceRun(packRun);
+        }
+        return fits;
     }
 }

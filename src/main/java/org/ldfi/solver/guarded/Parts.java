@@ -16,6 +16,12 @@ final class Parts {
         return Math.floorMod(key, part.getCount()) == part.getIndex();
     }
 
+    static boolean containsHypothesis(Job job, RouteMap.Proposal proposal) {
+        return job.getRuleKeysCount() == 0
+                ? contains(job.getRules(), proposal.hypothesisKey())
+                : containsRule(job, proposal.rule());
+    }
+
     static boolean containsRule(Job job, Rule rule) {
         return job.getRuleKeysCount() == 0
                 ? contains(job.getRules(), rule.key)

@@ -12,6 +12,7 @@ import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
+
 /** Lists the undecided faults that can change a derived run, in the order of the run. */
 final class ReachedFaults {
     private final Scenario scenario;
@@ -47,7 +48,10 @@ final class ReachedFaults {
             if (step.child() instanceof Child.Rpc rpc) {
                 visitAttempt(rpc, step.run(), sites.getChild(site, rpc.nameId), isBelowTop);
                 continue;
-            } else if (step.child() instanceof Child.Internal internal && internal.stepNameId >= 0 && isBelowTop && listsDeaths) {
+            } else if (step.child() instanceof Child.Internal internal
+                    && internal.stepNameId >= 0
+                    && isBelowTop
+                    && listsDeaths) {
                 addFault(sites.getChild(site, internal.stepNameId).getFault(Site.CRASH_AT_START));
             }
             collectFaults(step.run(), site, isBelowTop, listsDeaths);
@@ -67,7 +71,10 @@ final class ReachedFaults {
             addFault(site.getFault(Site.REQUEST));
             addFault(site.getFault(Site.RESPONSE));
         }
-        if (isBelowTop && listsDeaths && run.steps.length > 0 && run.steps[0].run().isEnded()) {
+        if (isBelowTop
+                && listsDeaths
+                && run.steps.length > 0
+                && run.steps[0].run().isEnded()) {
             addFault(site.getFault(Site.CRASH_AT_END));
         }
         if (isBelowTop || site.contains(top)) {

@@ -1,70 +1,68 @@
 package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
-import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.Site;
-import org.ldfi.solver.guarded.bounds.Bound;
-import org.ldfi.solver.guarded.bounds.BoundEvaluator;
+import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.solver.guarded.bounds.Costs;
+import org.ldfi.solver.guarded.proto.Job;
 
-/** The cheapest routes to the hypotheses, counter additions and retries of a graph, found top-down from its bounds. */
+/**
+ * The cheapest routes to the hypotheses, counter additions and retries of a graph, found top-down from its bounds. All
+ * jobs of a process share it, so a site of a route must be {@linkplain SiteTree#importSite imported}.
+ */
 final class RouteMap {
     /** A route to a hypothesis. */
-    record Proposal(long hypothesisKey, Route route) {}
+    record Proposal(Rule rule, long hypothesisKey, Route route) {}
 
+    /** {@code costs} are those of all the ways to start the rule. */
     private record Entry(Rule rule, long context, Route route, Costs costs) {}
 
-    private record ChildKey(Child child, long context) {}
-
-    /** The ways in which a rule comes to start one child. */
-    private record Start(long context, Bound cheapest, Costs costs) {}
-
-    private final Workspace workspace;
     private final int size;
-    private final BiPredicate<Rule, Long> isProposed;
-    private final PriorityQueue<Entry> entries =
-            new PriorityQueue<>(Comparator.comparingInt(entry -> entry.route().cost));
+    private final boolean isComplete;
     private final List<Proposal> proposals = new ArrayList<>();
+    private final Map<Rule, LongSet> hypothesisKeysByRule = new HashMap<>();
     private final Map<Counter, List<Route>> additionRoutes = new HashMap<>();
-    private final Map<Rule, Route> retryRoutes = new HashMap<>();
+    private final Map<Rule, List<Route>> retryRoutes = new HashMap<>();
+    private final Map<Rule, Long2ObjectMap<Entry>> entriesByContext = new HashMap<>();
 
-    /** Maps what {@code size} faults may reach, with a proposal for each accepted rule and hypothesis key. */
-    RouteMap(Workspace workspace, int size, BiPredicate<Rule, Long> isProposed) {
-        this.workspace = workspace;
+    private RouteMap(Workspace workspace, int size) {
         this.size = size;
-        this.isProposed = isProposed;
-        workspace.scenario.replaceInjected(IntList.of());
+        isComplete = workspace.sites.isUniform() && !workspace.graph.hasOpaqueRule();
         workspace.selectClasses(workspace.getAllClasses());
-        Long2ObjectMap<Site> firstSites = new Long2ObjectOpenHashMap<>();
-        entries.add(new Entry(workspace.graph.getRoot(), 0, Route.createRoot(workspace.sites.getRoot()), Costs.FREE));
-        while (!entries.isEmpty()) {
-            Entry entry = entries.poll();
-            Rule rule = entry.rule();
-            Site firstSite = firstSites.putIfAbsent(
-                    rule.contextual ? Keys.combine(rule.key, entry.context()) : rule.key,
-                    entry.route().site);
-            if (firstSite == null) {
-                inspectRule(entry);
-            } else if (firstSite != entry.route().site) {
-                retryRoutes.putIfAbsent(rule, entry.route());
+        addEntry(new Entry(workspace.graph.getRoot(), 0, Route.createRoot(workspace.sites.getRoot()), Costs.FREE));
+        List<Rule> rules = new ArrayList<>(workspace.graph.getRules());
+        rules.sort(Comparator.comparingLong(Rule::getTopologicalRank));
+        for (Rule rule : rules) {
+            Long2ObjectMap<Entry> entries = entriesByContext.remove(rule);
+            if (entries != null) {
+                entries.values().forEach(entry -> visitRule(workspace, entry));
             }
         }
         proposals.sort(Comparator.comparingInt(proposal -> proposal.route().cost));
-        additionRoutes.values().forEach(routes -> routes.sort(Comparator.comparingLong(route -> route.timeMs)));
+        Stream.concat(additionRoutes.values().stream(), retryRoutes.values().stream())
+                .forEach(routes -> routes.sort(Comparator.comparingLong(route -> route.timeMs)));
+    }
+
+    /** Returns the map of what the job's number of faults may reach. The workspace's evaluator must have no goal. */
+    static RouteMap getRouteMap(Workspace workspace, Job job) {
+        workspace.scenario.replaceInjected(IntList.of());
+        workspace.visitSharedRules(
+                job, (rule, site) -> RuleSummary.summarizeRule(workspace, rule, site, 0, job.getSize()));
+        return workspace.cache.getRouteMap(
+                job.getSize(), () -> new RouteMap(workspace.createSibling(true), job.getSize()));
     }
 
     /** Returns the proposals, cheapest first. */
@@ -72,35 +70,57 @@ final class RouteMap {
         return proposals;
     }
 
+    /** Returns whether a hypothesis with no proposal is out of reach. Otherwise only some runs of a rule are mapped. */
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    LongSet getHypothesisKeys(Rule rule) {
+        return hypothesisKeysByRule.getOrDefault(rule, LongSet.of());
+    }
+
     /** Returns routes to additions to {@code counter}, earliest first. */
     List<Route> getAdditionRoutes(Counter counter) {
         return additionRoutes.getOrDefault(counter, List.of());
     }
 
-    /** Returns a route to a second run of the handler {@code rule}, or null. */
-    @Nullable
-    Route findRetryRoute(Rule rule) {
-        return retryRoutes.get(rule);
+    /** Returns routes to the other runs of the handler {@code rule}, earliest first. */
+    List<Route> getRetryRoutes(Rule rule) {
+        return retryRoutes.getOrDefault(rule, List.of());
     }
 
-    private static Bound findCheapest(Bound[] bounds) {
-        Bound cheapest = bounds[0];
-        for (Bound bound : bounds) {
-            cheapest = Route.getCost(bound) < Route.getCost(cheapest) ? bound : cheapest;
+    private void visitRule(Workspace workspace, Entry entry) {
+        Rule rule = entry.rule();
+        RuleSummary summary = RuleSummary.summarizeRule(workspace, rule, entry.route().site, entry.context(), size);
+        for (RuleSummary.Opening opening : summary.hypotheses()) {
+            if (entry.costs().combine(opening.costs(), size).isPossible()) {
+                proposals.add(new Proposal(rule, opening.key(), entry.route().extend(opening.cheapest(), null)));
+                hypothesisKeysByRule
+                        .computeIfAbsent(rule, absent -> new LongLinkedOpenHashSet(2))
+                        .add(opening.key());
+            }
         }
-        return cheapest;
+        for (RuleSummary.Start start : summary.starts()) {
+            Costs costs = entry.costs().combine(start.costs(), size);
+            if (costs.isPossible()) {
+                Route route =
+                        entry.route().extend(start.cheapest(), start.cheapest().getCost() > 0 ? null : rule);
+                route = route.enter(route.site, start.child().spec.offsetMs(), route.caller);
+                enterChild(workspace.sites, start.child(), start.context(), route, costs);
+            }
+        }
     }
 
-    private void addEntries(Child child, Start start, Route route) {
+    private void enterChild(SiteTree sites, Child child, long context, Route route, Costs costs) {
         if (child instanceof Child.Internal internal) {
-            entries.add(new Entry(internal.rule, start.context(), route, start.costs()));
+            addEntry(new Entry(internal.rule, context, route, costs));
         } else if (child instanceof Child.Rpc rpc) {
-            Site site = workspace.sites.getChild(route.site, rpc.nameId);
+            Site site = sites.getChild(route.site, rpc.nameId);
             Route arrival = route.enter(site, rpc.kind.latencyMs(), route.caller);
             Route inside = arrival.enter(site, 0, new Route.HandlerRoute(rpc.handler.rule, arrival));
-            entries.add(new Entry(rpc.handler.rule, rpc.getHandlerContext(start.context()), inside, start.costs()));
+            addEntry(new Entry(rpc.handler.rule, rpc.getHandlerContext(context), inside, costs));
         } else if (child instanceof Child.Deadline deadline) {
-            addEntries(deadline.operand, start, route);
+            enterChild(sites, deadline.operand, context, route, costs);
         } else if (child instanceof Child.CounterAdd add) {
             additionRoutes
                     .computeIfAbsent(add.counter, counter -> new ArrayList<>())
@@ -108,46 +128,23 @@ final class RouteMap {
         }
     }
 
-    private void inspectRule(Entry entry) {
-        Map<ChildKey, Start> starts = new LinkedHashMap<>();
-        workspace.evaluator.inspectRule(
-                entry.rule(), entry.route().site, entry.context(), size, new BoundEvaluator.Listener() {
-                    @Override
-                    public void onChild(Child child, long context, Bound[] prefix) {
-                        Start start = new Start(
-                                context, findCheapest(prefix), entry.costs().combine(prefix, size));
-                        starts.merge(
-                                new ChildKey(child, entry.rule().contextual ? context : 0),
-                                start,
-                                RouteMap.this::mergeStarts);
-                    }
-
-                    @Override
-                    public void onHypothesis(long key, Bound[] bounds) {
-                        if (isProposed.test(entry.rule(), key)
-                                && entry.costs().combine(bounds, size).isPossible()) {
-                            proposals.add(new Proposal(
-                                    key, entry.route().extend(findCheapest(bounds), test -> true)));
-                        }
-                    }
-                });
-        starts.forEach((key, start) -> {
-            if (start.costs().isPossible()) {
-                Route route = entry.route()
-                        .extend(
-                                start.cheapest(),
-                                test -> start.cheapest().getCost() > 0
-                                        || entry.rule().children.contains(test));
-                addEntries(
-                        key.child(),
-                        start,
-                        route.enter(route.site, key.child().spec.offsetMs(), route.caller));
-            }
-        });
+    private void addEntry(Entry entry) {
+        entriesByContext
+                .computeIfAbsent(entry.rule(), absent -> new Long2ObjectArrayMap<>(1))
+                .merge(entry.rule().contextual ? entry.context() : 0, entry, this::mergeEntries);
     }
 
-    private Start mergeStarts(Start first, Start second) {
-        Bound cheapest = findCheapest(new Bound[] {first.cheapest(), second.cheapest()});
-        return new Start(first.context(), cheapest, first.costs().union(second.costs(), size));
+    private Entry mergeEntries(Entry first, Entry second) {
+        boolean isSecondCheaper = second.route().cost < first.route().cost;
+        Entry cheaper = isSecondCheaper ? second : first;
+        Route other = isSecondCheaper ? first.route() : second.route();
+        if (other.site != cheaper.route().site) {
+            List<Route> retries = retryRoutes.computeIfAbsent(first.rule(), absent -> new ArrayList<>(1));
+            if (retries.stream().noneMatch(retry -> retry.site == other.site)) {
+                retries.add(other);
+            }
+        }
+        return new Entry(
+                first.rule(), cheaper.context(), cheaper.route(), first.costs().union(second.costs(), size));
     }
 }

@@ -1,49 +1,67 @@
 package org.ldfi.solver.guarded;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.ldfi.model.FaultKind;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
-import org.ldfi.lineage.graph.Site;
-import org.ldfi.lineage.graph.SiteTree;
+import org.ldfi.lineage.graph.Rule;
+import org.ldfi.model.FaultKind;
 import org.ldfi.solver.guarded.bounds.TestResult;
 import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.JobKind;
 
 /**
  * Finds witnesses for most hypotheses without a search: it tries the route that the bounds propose, and adds faults
  * until the counter tests on that route give the assumed results. {@link HypothesisGoal} handles what it misses.
  */
 final class WitnessPlanner {
-    private static final int MAX_RETRY_ROUTES = 3;
+    private static final int MAX_REPEATED_ADDITIONS = 8;
 
     private final Workspace workspace;
     private final Job job;
     private final RouteMap routes;
 
-    private WitnessPlanner(Workspace workspace, Job job) {
+    private final RouteResolver resolver;
+    private final Map<Counter, List<Placement>> additionsByCounter = new HashMap<>();
+
+    WitnessPlanner(Workspace workspace, Job job, RouteMap routes) {
         this.workspace = workspace;
         this.job = job;
-        routes = new RouteMap(
-                workspace,
-                job.getSize(),
-                (rule, key) -> Parts.containsRule(job, rule)
-                        || (job.getRuleKeysCount() == 0 && Parts.contains(job.getRules(), key)));
+        this.routes = routes;
+        resolver = new RouteResolver(workspace);
     }
 
-    /**
-     * Jobs divide the witnesses by hypothesis, so that the combinations of one large rule spread over all their packs.
-     * They divide the searches by rule, so each job also checks the other witnesses of its own rules.
-     */
-    static void planWitnesses(Workspace workspace, Job job, CandidateSet candidates) {
-        WitnessPlanner planner = new WitnessPlanner(workspace, job);
-        for (RouteMap.Proposal proposal : planner.routes.getProposals()) {
-            if (candidates.needsWitness(proposal.hypothesisKey())) {
-                planner.checkProposal(proposal, candidates);
+    /** Jobs divide the witnesses by hypothesis, so that the combinations of one large rule spread over all their packs. */
+    void planOwnWitnesses(CandidateSet candidates) {
+        planWitnesses(candidates, proposal -> Parts.containsHypothesis(job, proposal));
+    }
+
+    /** Jobs divide the searches by rule, so each first finds out which hypotheses of its rules the others have planned. */
+    void markOtherWitnesses(CandidateSet candidates, Predicate<Rule> isSearched) {
+        planWitnesses(
+                candidates,
+                proposal -> Parts.containsRule(job, proposal.rule())
+                        && !Parts.containsHypothesis(job, proposal)
+                        && isSearched.test(proposal.rule()));
+    }
+
+    private void planWitnesses(CandidateSet candidates, Predicate<RouteMap.Proposal> isSelected) {
+        for (RouteMap.Proposal proposal : routes.getProposals()) {
+            if (job.getKind() == JobKind.PROVE && !candidates.getCandidates().isEmpty()) {
+                return;
+            } else if (isSelected.test(proposal) && candidates.needsWitness(proposal.hypothesisKey())) {
+                checkProposal(proposal, candidates);
             }
         }
     }
@@ -69,56 +87,86 @@ final class WitnessPlanner {
     /** Returns the repair that has reached the hypothesis {@code key} and left its faults injected, or null. */
     private @Nullable CounterRepair injectWitness(long key, Route route) {
         Set<IntList> tried = new HashSet<>();
-        for (Route.Variant variant : Route.Variant.values()) {
-            Route.Plan plan = route.getPlan(variant, workspace.scenario);
-            CounterRepair witness = tried.add(plan.faults()) ? tryFaults(key, plan.faults(), plan.assumptions()) : null;
+        for (RouteResolver.Variant variant : RouteResolver.Variant.values()) {
+            RouteResolver.Plan plan = resolver.resolveRoute(route, variant);
+            CounterRepair witness = tried.add(plan.faults())
+                    ? tryFaults(key, plan.faults(), plan.assumptions(), this::listAdditions)
+                    : null;
             if (witness != null) {
                 return witness;
             }
         }
-        Route.Plan plan = route.getPlan(Route.Variant.DIRECT, workspace.scenario);
-        if (workspace.options.filter().kinds().contains(FaultKind.CRASH_DURING) && !plan.refusals().isEmpty()) {
+        RouteResolver.Plan plan = resolver.resolveRoute(route, RouteResolver.Variant.DIRECT);
+        if (workspace.options.filter().kinds().contains(FaultKind.CRASH_DURING)
+                && !plan.refusals().isEmpty()) {
             int classIndex = workspace.chooseClass(workspace.getAllClasses(), plan.assumptions());
             IntList faults = DeathPlanner.replaceCrashes(workspace, classIndex, plan);
-            CounterRepair witness = tried.add(faults) ? tryFaults(key, faults, plan.assumptions()) : null;
+            CounterRepair witness =
+                    tried.add(faults) ? tryFaults(key, faults, plan.assumptions(), this::listAdditions) : null;
             if (witness != null) {
                 return witness;
             }
         }
-        boolean needsAdditions =
-                plan.assumptions().stream().anyMatch(test -> test.result() && test.test() instanceof Child.CounterTest);
-        return needsAdditions ? tryInRetries(key, route, plan) : null;
+        return tryInRetries(key, route);
     }
 
-    /** A test may come too early to see any addition. In the retry of an enclosing call it comes later. */
-    private @Nullable CounterRepair tryInRetries(long key, Route route, Route.Plan plan) {
+    /**
+     * A test may come too early to see enough additions. In the last retry of an enclosing call it comes later, and each
+     * earlier attempt can repeat the additions. The enclosing calls are used from the innermost one outward.
+     */
+    private @Nullable CounterRepair tryInRetries(long key, Route route) {
+        Placement target = resolver.placeRoute(route);
+        Map<Counter, List<Placement>> additions = new HashMap<>();
+        for (TestResult assumption : target.assumptions()) {
+            if (assumption.result() && assumption.test() instanceof Child.CounterTest test) {
+                additions.computeIfAbsent(test.counter, counter -> new ArrayList<>(listAdditions(counter)));
+            }
+        }
         CounterRepair witness = null;
-        int tryCount = 0;
         for (Route.HandlerRoute caller = route.caller;
-                caller != null && tryCount < MAX_RETRY_ROUTES && witness == null;
+                caller != null && !additions.isEmpty() && witness == null;
                 caller = caller.route().caller) {
-            Route retry = routes.findRetryRoute(caller.rule());
-            if (retry != null) {
-                tryCount++;
-                witness = tryInRetry(key, plan, caller.route().site, retry);
+            Placement first = resolver.placeRoute(caller.route());
+            List<Placement> retries = routes.getRetryRoutes(caller.rule()).stream()
+                    .filter(retry -> retry.timeMs > first.timeMs())
+                    .map(resolver::placeRoute)
+                    .toList();
+            if (!retries.isEmpty()) {
+                additions.values().forEach(placements -> repeatAdditions(placements, first, retries));
+                target = target.moveInto(first, retries.get(retries.size() - 1), workspace.sites);
+                witness = tryFaults(
+                        key,
+                        target.faults(),
+                        target.assumptions(),
+                        counter -> Objects.requireNonNullElseGet(additions.get(counter), () -> listAdditions(counter)));
             }
         }
         return witness;
     }
 
-    private @Nullable CounterRepair tryInRetry(long key, Route.Plan plan, Site firstSite, Route retry) {
-        SiteTree sites = workspace.sites;
-        IntList moved =
-                IntArrayList.toList(plan.faults().intStream().map(fault -> sites.moveFault(fault, firstSite, retry.site)));
-        List<TestResult> assumptions = plan.assumptions().stream()
-                .map(test -> new TestResult(sites.moveSite(test.site(), firstSite, retry.site), test.test(), test.result()))
+    private void repeatAdditions(List<Placement> additions, Placement first, List<Placement> retries) {
+        List<Placement> enclosed = additions.stream()
+                .filter(addition -> first.site().contains(addition.site()))
+                .limit(MAX_REPEATED_ADDITIONS)
                 .toList();
-        IntList retryFaults = retry.getPlan(Route.Variant.DIRECT, workspace.scenario).faults();
-        return tryFaults(key, Route.unionFaults(retryFaults, moved), assumptions);
+        for (Placement retry : retries) {
+            enclosed.forEach(addition -> additions.add(addition.moveInto(first, retry, workspace.sites)));
+        }
+        additions.sort(Comparator.comparingLong(Placement::timeMs));
     }
 
-    private @Nullable CounterRepair tryFaults(long key, IntList faults, List<TestResult> assumptions) {
-        CounterRepair repair = new CounterRepair(workspace, routes, job, key, assumptions);
+    /** Returns plans for the additions to {@code counter}, earliest first. */
+    private List<Placement> listAdditions(Counter counter) {
+        return additionsByCounter.computeIfAbsent(
+                counter,
+                absent -> routes.getAdditionRoutes(counter).stream()
+                        .map(resolver::placeRoute)
+                        .toList());
+    }
+
+    private @Nullable CounterRepair tryFaults(
+            long key, IntList faults, List<TestResult> assumptions, Function<Counter, List<Placement>> additions) {
+        CounterRepair repair = new CounterRepair(workspace, additions, job, key, assumptions);
         return repair.injectWitness(faults) ? repair : null;
     }
 }

@@ -1,12 +1,11 @@
 package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Child;
@@ -14,6 +13,7 @@ import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Deriver;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.LineageGraph;
+import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
@@ -22,6 +22,7 @@ import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.guarded.bounds.BoundEvaluator;
 import org.ldfi.solver.guarded.bounds.TestResult;
+import org.ldfi.solver.guarded.proto.Job;
 
 /** What one job needs to evaluate fault sets in one domain. Request classes are named by their index in the domain. */
 final class Workspace {
@@ -36,6 +37,7 @@ final class Workspace {
     final SearchOptions options;
     final Lineage.Domain domain;
     final LineageGraph graph;
+    final GraphCache cache;
     final Scenario scenario;
     final SiteTree sites;
     final BoundEvaluator evaluator;
@@ -52,7 +54,13 @@ final class Workspace {
     private final Deriver predictor;
     private final List<long[]> attributesByClass = new ArrayList<>();
 
-    Workspace(SearchOptions options, RequestGroups requestGroups, Lineage.Domain domain, boolean usesBounds) {
+    Workspace(
+            SearchOptions options,
+            RequestGroups requestGroups,
+            Lineage.Domain domain,
+            GraphCache cache,
+            boolean usesBounds) {
+        this.cache = cache;
         this.usesBounds = usesBounds;
         this.requestGroups = requestGroups;
         this.options = options;
@@ -60,15 +68,44 @@ final class Workspace {
         graph = domain.graph();
         scenario = new Scenario(graph, options.filter());
         sites = scenario.getSites();
-        evaluator = new BoundEvaluator(scenario);
+        evaluator = new BoundEvaluator(scenario, cache::getBounds);
         deaths = new DeathAssumptions(scenario);
-        deriver = new Deriver(scenario, Deriver.AtHypothesis.STOP);
-        predictor = new Deriver(scenario, Deriver.AtHypothesis.GUESS);
+        deriver = new Deriver(scenario, Deriver.AtHypothesis.STOP, cache.derivedRuns);
+        predictor = new Deriver(scenario, Deriver.AtHypothesis.GUESS, cache.predictedRuns);
         for (int classIndex = 0; classIndex < domain.classes().size(); classIndex++) {
             attributesByClass.add(scenario.evaluateAttributes(options.requests().get(getRequestIndex(classIndex))));
         }
         incompleteRuns = new IncompleteRuns();
         incompleteRuns.loadRuns(this);
+    }
+
+    /** Returns a workspace for the same domain, with no decision and no goal. */
+    Workspace createSibling(boolean siblingUsesBounds) {
+        return new Workspace(options, requestGroups, domain, cache, siblingUsesBounds);
+    }
+
+    /**
+     * Visits the rules whose bounds all jobs share. Each job of a batch starts at another rule, so that the jobs in one
+     * process divide the work of filling the cache.
+     */
+    void visitSharedRules(Job job, BiConsumer<Rule, Site> visitor) {
+        if (!sites.isUniform()) {
+            return;
+        }
+        selectClasses(getAllClasses());
+        List<Rule> rules = graph.getRules();
+        Site site = sites.createSecondRoot();
+        long offset =
+                (long) rules.size() * job.getRules().getIndex() / job.getRules().getCount();
+        for (int index = rules.size() - 1; index >= 0; index--) {
+            Rule rule = rules.get((int) ((offset + index) % rules.size()));
+            if (scenario.hashDecisions(rule, site, 0) == 0) {
+                scenario.getMeter().runUncounted(() -> {
+                    visitor.accept(rule, site);
+                    return rule;
+                });
+            }
+        }
     }
 
     /** Returns the request that stands for a class in experiments. */
@@ -189,9 +226,13 @@ final class Workspace {
         return ReachedFaults.listAll(scenario, run, top);
     }
 
-    /** Estimates the number of sets that add up to {@code budget} faults to the injected ones in {@code run}. */
-    double estimateSupersetCount(Derivation run, int budget) {
-        int faultCount = listReachedFaults(run, sites.getRoot()).size();
+    /** Estimates the number of sets of up to {@code budget} faults. */
+    double estimateSetCount(int budget) {
+        int faultCount = cache.getReachedFaultCount(() -> {
+            Workspace fresh = createSibling(false);
+            return fresh.listReachedFaults(fresh.deriveRun(0), fresh.sites.getRoot())
+                    .size();
+        });
         double setCount = 1;
         for (int size = 1; size <= budget; size++) {
             setCount *= Math.max(1.0, (double) faultCount / size);

@@ -37,7 +37,7 @@ class MidRunDerivationTest {
         scenario.setAttributes(
                 List.of(scenario.evaluateAttributes(run.experiment().request())));
         scenario.replaceInjected(scenario.getSites().toNumbers(run.experiment().faults()));
-        return new Deriver(scenario, Deriver.AtHypothesis.STOP).deriveRun();
+        return new Deriver(scenario, Deriver.AtHypothesis.STOP, new SharedRuleCache<>()).deriveRun();
     }
 
     private static String describeTree(TraceNode node) {

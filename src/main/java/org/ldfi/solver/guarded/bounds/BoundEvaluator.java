@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Action;
@@ -17,6 +18,7 @@ import org.ldfi.lineage.graph.RaceTally;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.RuleCache;
 import org.ldfi.lineage.graph.Scenario;
+import org.ldfi.lineage.graph.SharedRuleCache;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.State;
 import org.ldfi.model.SpanKind;
@@ -44,6 +46,8 @@ public final class BoundEvaluator {
     private final Scenario scenario;
     private final NetworkBounds network;
     private final DeathBounds deaths;
+    private final IntFunction<SharedRuleCache<Bound[]>> baseBounds;
+    private final Site baseSite;
     private final RuleCache<Bound[]> cache;
     private final boolean[] containsGoal;
     private final List<Rule> goalAncestors = new ArrayList<>();
@@ -51,12 +55,15 @@ public final class BoundEvaluator {
     private LongPredicate isGoalHypothesis = key -> false;
     private long goalVersion;
 
-    public BoundEvaluator(Scenario scenario) {
+    /** @param baseBounds gives, for each budget, the bounds of the rules to which no decision matters */
+    public BoundEvaluator(Scenario scenario, IntFunction<SharedRuleCache<Bound[]>> baseBounds) {
+        this.baseBounds = baseBounds;
+        baseSite = scenario.getSites().createSecondRoot();
         this.scenario = scenario;
         int ruleCount = scenario.getGraph().getRules().size();
         network = new NetworkBounds(scenario);
         deaths = new DeathBounds(scenario, network);
-        cache = new RuleCache<>(10_000 + 4 * ruleCount);
+        cache = new RuleCache<>(5_000 + ruleCount);
         containsGoal = new boolean[ruleCount];
     }
 
@@ -76,11 +83,13 @@ public final class BoundEvaluator {
 
     /** @param dying the death counter of the rule's own instance, to bound runs that its death truncates */
     private Bound[] boundRule(Rule rule, Site site, long context, int budget, @Nullable Counter dying) {
-        long inputHash = scenario.hashDecisions(rule, site, context)
-                + (dying == null ? 0 : Keys.combine(-1, scenario.isOn(dying.variable) ? dying.variable : -1))
-                + Keys.combine(
-                        budget,
-                        containsGoal[rule.index] ? 2 * goalVersion + Math.min(1, scenario.getTrackedCount()) : 0);
+        long decisionHash = scenario.hashDecisions(rule, site, context);
+        if (decisionHash == 0 && dying == null && !containsGoal[rule.index]) {
+            return getBaseBounds(rule, budget);
+        }
+        long goalState = containsGoal[rule.index] ? 2 * goalVersion + Math.min(1, scenario.getTrackedCount()) : 0;
+        long dyingState = dying == null ? -2 : scenario.isOn(dying.variable) ? dying.variable : -1;
+        long inputHash = Keys.combine(Keys.combine(decisionHash, budget), Keys.combine(goalState, dyingState));
         Bound[] bounds = cache.get(rule, inputHash);
         if (bounds == null) {
             bounds = new RuleEvaluation(rule, site, context, budget, dying, null).evaluate();
@@ -91,6 +100,17 @@ public final class BoundEvaluator {
 
     public void inspectRule(Rule rule, Site site, long context, int budget, Listener listener) {
         new RuleEvaluation(rule, site, context, budget, null, listener).evaluate();
+    }
+
+    private Bound[] getBaseBounds(Rule rule, int budget) {
+        SharedRuleCache<Bound[]> shared = baseBounds.apply(budget);
+        Bound[] bounds = shared.get(rule);
+        if (bounds == null) {
+            bounds = scenario.getMeter()
+                    .runUncounted(new RuleEvaluation(rule, baseSite, 0, budget, null, null)::evaluate);
+            shared.put(rule, bounds);
+        }
+        return bounds;
     }
 
     private void markAncestors(Rule rule) {

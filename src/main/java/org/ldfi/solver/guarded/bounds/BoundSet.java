@@ -63,7 +63,7 @@ final class BoundSet {
         addCombination(tag, first, second, CounterEvents.combineParallel(first, second), true);
     }
 
-    /** Returns the bounds, in which those of one tag and event signature are adjacent. */
+    /** Returns the bounds, in which those of one tag and event signature are adjacent. The set is then unusable. */
     Bound[] toArray() {
         Bound[] bounds = new Bound[boundCount];
         int count = 0;
@@ -73,6 +73,10 @@ final class BoundSet {
                     bounds[count++] = bound;
                 }
             }
+        }
+        // The links would keep the covered bounds in memory.
+        for (int index = 0; index < count; index++) {
+            bounds[index].next = null;
         }
         return count == boundCount ? bounds : Arrays.copyOf(bounds, count);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
+
 /** A {@link Witness} that is resolved against a site: fault numbers and assumptions, in the order of the run. */
 public record Choices(IntList drops, IntList sharedFaults, List<TestResult> assumptions, List<Refusal> refusals) {
     private static final int[] DIRECT_DROPS = {Site.RESPONSE, Site.REQUEST, Site.CRASH_AT_END};

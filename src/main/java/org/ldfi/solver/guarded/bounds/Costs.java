@@ -17,19 +17,30 @@ public final class Costs {
         return bounds.length > 0;
     }
 
-    /** Returns the costs of these runs together with one of {@code runs}, within {@code budget} faults. */
-    public Costs combine(Bound[] runs, int budget) {
-        BoundSet combined = new BoundSet(budget);
+    public static Costs of(Bound[] runs, int budget) {
+        BoundSet costs = new BoundSet(budget);
         for (Bound run : runs) {
             if (run.getCost() == 0) {
-                return this;
+                return FREE;
             }
             Bound cost = Bound.create(0, 0, null);
             cost.dropCount = run.dropCount;
             cost.sharedCount = run.sharedCount;
             cost.sharedFaults = run.sharedFaults;
-            for (Bound bound : bounds) {
-                combined.addSequential(0, bound, cost);
+            costs.add(cost);
+        }
+        return new Costs(costs.toArray());
+    }
+
+    /** Returns the costs of these runs together with those of {@code other}, within {@code budget} faults. */
+    public Costs combine(Costs other, int budget) {
+        if (this == FREE || other == FREE) {
+            return this == FREE ? other : this;
+        }
+        BoundSet combined = new BoundSet(budget);
+        for (Bound bound : bounds) {
+            for (Bound added : other.bounds) {
+                combined.addSequential(0, bound, added);
             }
         }
         return new Costs(combined.toArray());
@@ -37,8 +48,8 @@ public final class Costs {
 
     /** Returns the costs of these runs or those of {@code other}. */
     public Costs union(Costs other, int budget) {
-        if (other == this || !isPossible()) {
-            return other;
+        if (other == this || other == FREE || this == FREE) {
+            return this == FREE ? this : other;
         }
         BoundSet union = new BoundSet(budget);
         Stream.of(bounds, other.bounds).flatMap(Arrays::stream).forEach(union::add);

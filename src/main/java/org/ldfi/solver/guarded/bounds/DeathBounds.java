@@ -53,7 +53,7 @@ final class DeathBounds {
         answers.add(death);
         Bound loss = death.copy(0, 0, 0);
         loss.deathCount = 1;
-        
+
         Arrays.stream(whole).forEach(answers::add);
         for (Bound run : truncated) {
             answers.addParallel(ResultTable.CRASHED, run, loss);

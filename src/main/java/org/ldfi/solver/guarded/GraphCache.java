@@ -1,0 +1,55 @@
+package org.ldfi.solver.guarded;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.SharedRuleCache;
+import org.ldfi.solver.guarded.bounds.Bound;
+
+/** What the jobs of one process share about one graph. No value depends on which job has computed it. */
+final class GraphCache {
+    final SharedRuleCache<Derivation> derivedRuns = new SharedRuleCache<>();
+    final SharedRuleCache<Derivation> predictedRuns = new SharedRuleCache<>();
+
+    private final List<SharedRuleCache<Bound[]>> boundsByBudget = new ArrayList<>();
+    private final List<SharedRuleCache<RuleSummary>> summariesByBudget = new ArrayList<>();
+    private final Map<Integer, RouteMap> routeMapsBySize = new ConcurrentHashMap<>();
+    private int reachedFaultCount = -1;
+
+    GraphCache(int maxBudget) {
+        for (int budget = 0; budget <= maxBudget; budget++) {
+            boundsByBudget.add(new SharedRuleCache<>());
+            summariesByBudget.add(new SharedRuleCache<>());
+        }
+    }
+
+    SharedRuleCache<Bound[]> getBounds(int budget) {
+        return boundsByBudget.get(budget);
+    }
+
+    SharedRuleCache<RuleSummary> getSummaries(int budget) {
+        return summariesByBudget.get(budget);
+    }
+
+    RouteMap getRouteMap(int size, Supplier<RouteMap> builder) {
+        return routeMapsBySize.computeIfAbsent(size, absent -> builder.get());
+    }
+
+    /** Returns the number of faults that the fault-free run of the first class reaches. */
+    synchronized int getReachedFaultCount(IntSupplier counter) {
+        if (reachedFaultCount < 0) {
+            reachedFaultCount = counter.getAsInt();
+        }
+        return reachedFaultCount;
+    }
+
+    /** Forgets what depends on the whole graph. Call it after each merge. */
+    synchronized void clearGraphValues() {
+        routeMapsBySize.clear();
+        reachedFaultCount = -1;
+    }
+}

@@ -1,0 +1,96 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Bits;
+import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Site;
+import org.ldfi.solver.guarded.bounds.Bound;
+import org.ldfi.solver.guarded.bounds.Choices;
+import org.ldfi.solver.guarded.bounds.TestResult;
+
+/** Turns routes into the faults of one workspace. */
+final class RouteResolver {
+    /** The ways to turn a route into faults, from the fewest faults to the most reliable ones. */
+    enum Variant {
+        /** One shared fault stands for all that the bounds let it replace. */
+        SHARED,
+        /** Each span gets a fault of its own. */
+        SEPARATE,
+        /** The same, and each timeout comes from a fault on its own attempt. */
+        DIRECT
+    }
+
+    /**
+     * The faults of one variant.
+     *
+     * @param assumptions the test results that the route needs
+     * @param refusals the attempts that a shared fault must hit
+     */
+    record Plan(IntList faults, List<TestResult> assumptions, List<Choices.Refusal> refusals) {}
+
+    private static final Plan EMPTY = new Plan(IntList.of(), List.of(), List.of());
+
+    private final Workspace workspace;
+    private final Map<Variant, Map<Route.Leg, Plan>> plans = new EnumMap<>(Variant.class);
+
+    RouteResolver(Workspace workspace) {
+        this.workspace = workspace;
+    }
+
+    Plan resolveRoute(Route route, Variant variant) {
+        return resolveLeg(route.lastLeg, variant, plans.computeIfAbsent(variant, absent -> new IdentityHashMap<>()));
+    }
+
+    Placement placeRoute(Route route) {
+        Plan plan = resolveRoute(route, Variant.DIRECT);
+        return new Placement(workspace.sites.importSite(route.site), route.timeMs, plan.faults, plan.assumptions);
+    }
+
+    private Plan resolveLeg(Route.@Nullable Leg leg, Variant variant, Map<Route.Leg, Plan> resolved) {
+        Plan plan = leg == null ? EMPTY : resolved.get(leg);
+        if (plan == null) {
+            plan = extendPlan(resolveLeg(Objects.requireNonNull(leg).previous(), variant, resolved), leg, variant);
+            resolved.put(leg, plan);
+        }
+        return plan;
+    }
+
+    private Plan extendPlan(Plan plan, Route.Leg leg, Variant variant) {
+        Bound bound = leg.bound();
+        Site site = workspace.sites.importSite(leg.site());
+        Choices choices = Choices.resolve(bound.getWitness(), site, workspace.sites, variant == Variant.DIRECT);
+        IntPredicate isFault = variable -> workspace.graph.findDeathCounter(variable) == null;
+        IntList shared = IntArrayList.toList(choices.sharedFaults().intStream().filter(isFault));
+        // If the spans named different faults, the bound knows one that acts in all of them.
+        if (variant == Variant.SHARED && bound.getSharedCount() == 1 && shared.size() > 1) {
+            shared = IntArrayList.toList(Arrays.stream(Bits.listIndexes(bound.getSharedFaults()))
+                    .filter(isFault)
+                    .limit(1));
+        }
+        List<TestResult> assumptions = new ArrayList<>(plan.assumptions);
+        for (TestResult assumption : choices.assumptions()) {
+            if (assumption.result()
+                    || assumption.test() instanceof Child.AttributeTest
+                    || leg.testOwner() == null
+                    || leg.testOwner().children.contains(assumption.test())) {
+                assumptions.add(assumption);
+            }
+        }
+        return new Plan(
+                Route.unionFaults(Route.unionFaults(plan.faults, choices.drops()), shared),
+                assumptions,
+                Stream.concat(plan.refusals.stream(), choices.refusals().stream())
+                        .toList());
+    }
+}

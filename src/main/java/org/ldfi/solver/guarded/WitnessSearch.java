@@ -1,0 +1,80 @@
+package org.ldfi.solver.guarded;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.Predicate;
+import org.ldfi.lineage.graph.Rule;
+import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.JobKind;
+import org.ldfi.solver.guarded.proto.Packing;
+
+/** Finds the witnesses of one job: first by planning, and then by a search for each rule that still has hypotheses. */
+final class WitnessSearch {
+    private final Workspace workspace;
+    private final Job job;
+    private final CandidateSet candidates;
+
+    WitnessSearch(Workspace workspace, Job job, CandidateSet candidates) {
+        this.workspace = workspace;
+        this.job = job;
+        this.candidates = candidates;
+    }
+
+    /**
+     * Returns the keys of the rules whose searches are unfinished.
+     *
+     * @param isSmall whether the sets are so few that a proof is quick, and larger witnesses would only add rounds
+     */
+    LongList findWitnesses(boolean isSmall) {
+        if (!workspace.usesBounds) {
+            BranchAndBound.search(workspace, new AnyHypothesisGoal(job, candidates), job);
+            return LongList.of();
+        }
+        RouteMap routes = RouteMap.getRouteMap(workspace, job);
+        if (job.getRuleKeysCount() > 0) {
+            return HypothesisGoal.searchRules(workspace, job, routes, candidates, rule -> true);
+        }
+        WitnessPlanner planner = new WitnessPlanner(
+                workspace, isSmall ? job.toBuilder().clearPacking().build() : job, routes);
+        planner.planOwnWitnesses(candidates);
+        int plannedCount = candidates.getCandidates().size();
+        if (job.getKind() == JobKind.PROVE && plannedCount > 0) {
+            return LongList.of();
+        } else if (job.hasPacking() && plannedCount > job.getPacking().getSearchDeferralCount()) {
+            // The client's rules decide the outcome, so the first findings depend on them.
+            Predicate<Rule> isInClient = rule -> rule.getHandler() == workspace.graph.getRoot();
+            planner.markOtherWitnesses(candidates, isInClient);
+            Job single = job.toBuilder().setSize(Math.min(1, job.getSize())).build();
+            HypothesisGoal.searchRules(workspace, single, routes, candidates, isInClient);
+            return LongList.of();
+        }
+        planner.markOtherWitnesses(candidates, rule -> true);
+        fillBaseBounds();
+        LongList unfinishedKeys = HypothesisGoal.searchRules(workspace, job, routes, candidates, rule -> true);
+        if (!unfinishedKeys.isEmpty() && !job.hasPacking() && job.getKind() == JobKind.GATHER) {
+            planLargeWitnesses(routes, unfinishedKeys);
+        }
+        return unfinishedKeys;
+    }
+
+    /** The searches need the bounds of nearly every rule for each smaller budget. */
+    private void fillBaseBounds() {
+        workspace.scenario.replaceInjected(IntList.of());
+        for (int budget = 1; budget < job.getSize(); budget++) {
+            int visitedBudget = budget;
+            workspace.visitSharedRules(
+                    job, (rule, site) -> workspace.evaluator.boundRule(rule, site, 0, visitedBudget));
+        }
+    }
+
+    /** One run with a few more faults can save hours of proving that fewer do not reach a hypothesis. */
+    private void planLargeWitnesses(RouteMap routes, LongList ruleKeys) {
+        candidates.allowLargeWitnesses();
+        Job large = job.toBuilder()
+                .setRules(Parts.createPart(0, 1))
+                .addAllRuleKeys(ruleKeys)
+                .setPacking(Packing.getDefaultInstance())
+                .build();
+        new WitnessPlanner(workspace, large, routes).planOwnWitnesses(candidates);
+    }
+}
