@@ -48,7 +48,7 @@ public final class DeterminismCheck {
             return null;
         }
         Judgement first = experiments.getJudgement(row);
-        boolean agrees = isInherited || experiments.hasResult(row)
+        boolean agrees = (isInherited || experiments.hasResult(row))
                 ? first.agreesWith(judgement)
                 : first.outcome() == judgement.outcome();
         return agrees ? null : describeConflict(experiments.getExperiment(row), first, judgement);
