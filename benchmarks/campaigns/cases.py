@@ -50,6 +50,8 @@ SCALING = Case(
     history_stride=20,
 )
 
+SEEDS = "--seed " + ",".join(str(seed) for seed in range(1, 21))
+
 CASES = {
     "main": MAIN,
     "main-with-faults": replace(MAIN, disturbance=Disturbance.KILL_AND_STALL),
@@ -59,7 +61,8 @@ CASES = {
     "main-in-512-mib": replace(MAIN, worker_options="--memory-mib 512"),
     "k4": Case("--max-faults 4 --pack on", 600),
     "capacity": Case("--search whole-run --max-faults 2", 45, window_s=(25, 45), history_stride=10),
-    "leader-capacity": replace(SCALING, options="--search whole-run --experiment-delay 3ms"),
+    # Like "capacity" for the coordinators, but with experiments so cheap that a few machines can run all the workers.
+    "leader-capacity": replace(SCALING, options=f"--search whole-run --max-faults 2 --experiment-delay 3ms {SEEDS}"),
     "scaling-200": SCALING,
     "scaling-1000": replace(SCALING, worker_count=1000),
     "fair-share-alone": FAIR_SHARE_ALONE,

@@ -16,8 +16,8 @@ def create_experiment(faults: str, outcome: str, device: str = "tv") -> dict[str
 
 
 def summarize_digests(*digests: str) -> int:
-    campaign = {"errors": [], "command_s": 1, "command_cpu_s": 1}
-    record = {"format_version": RECORD_FORMAT_VERSION, "case": "embedded", "build": "current"}
+    campaign: dict[str, Any] = {"errors": [], "command_s": 1, "command_cpu_s": 1}
+    record: dict[str, Any] = {"format_version": RECORD_FORMAT_VERSION, "case": "embedded", "build": "current"}
     runs = [
         {**record, "run_id": str(index), "campaigns": [{**campaign, "answer_digest": digest}]}
         for index, digest in enumerate(digests)

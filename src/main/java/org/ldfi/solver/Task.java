@@ -6,7 +6,9 @@ import org.ldfi.model.Experiment;
 
 /** A unit of work for one worker. Ids are a deterministic function of the results applied so far. */
 public sealed interface Task {
-    Comparator<Task> DISPATCH_ORDER = Comparator.comparingInt(Task::priority).thenComparingLong(Task::id);
+    Comparator<Task> DISPATCH_ORDER = (left, right) -> left.priority() == right.priority()
+            ? Long.compare(left.id(), right.id())
+            : Integer.compare(left.priority(), right.priority());
 
     long id();
 

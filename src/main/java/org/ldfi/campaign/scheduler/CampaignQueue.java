@@ -30,7 +30,8 @@ final class CampaignQueue implements TaskListener {
     private static final int SLOTS_PER_COPIED_TASK = 20;
 
     private static final long DEMAND_WINDOW_MS = 30_000;
-    private static final Comparator<TaskEntry> ORDER = Comparator.comparing(entry -> entry.task, Task.DISPATCH_ORDER);
+    private static final Comparator<TaskEntry> ORDER =
+            (left, right) -> Task.DISPATCH_ORDER.compare(left.task, right.task);
 
     final Campaign campaign;
     final Search search;
@@ -64,7 +65,7 @@ final class CampaignQueue implements TaskListener {
         search.setTaskListener(this);
         if (isInherited) {
             inheritedEntries.addAll(readyEntries);
-            readyEntries.clear();
+            inheritedEntries.forEach(entry -> setReady(entry, false));
         }
     }
 
@@ -72,7 +73,7 @@ final class CampaignQueue implements TaskListener {
     public void onTaskOpened(Task task) {
         TaskEntry entry = new TaskEntry(this, task);
         entriesByTaskId.put(task.id(), entry);
-        readyEntries.add(entry);
+        setReady(entry, true);
     }
 
     @Override
@@ -91,11 +92,7 @@ final class CampaignQueue implements TaskListener {
     void updateEntry(TaskEntry entry) {
         inheritedEntries.remove(entry);
         boolean isPending = !entry.closed && entry.pendingReportCount == 0;
-        if (isPending && entry.holderCount == 0) {
-            readyEntries.add(entry);
-        } else {
-            readyEntries.remove(entry);
-        }
+        setReady(entry, isPending && entry.holderCount == 0);
         if (isPending && entry.holderCount > 0) {
             leasedEntries.add(entry);
         } else {
@@ -104,7 +101,7 @@ final class CampaignQueue implements TaskListener {
     }
 
     void releaseInheritedTasks() {
-        readyEntries.addAll(inheritedEntries);
+        inheritedEntries.forEach(entry -> setReady(entry, true));
         inheritedEntries.clear();
     }
 
@@ -121,6 +118,10 @@ final class CampaignQueue implements TaskListener {
     boolean startsWithJob() {
         return hasWork()
                 && (readyEntries.isEmpty() ? overdueEntries.get(0) : readyEntries.first()).task instanceof Task.Solve;
+    }
+
+    boolean startsWithBatch() {
+        return !readyEntries.isEmpty() && isBatchable(readyEntries.first().task);
     }
 
     int getReadyCount() {
@@ -191,6 +192,15 @@ final class CampaignQueue implements TaskListener {
         return entry.task instanceof Task.Run
                 ? elapsedUs > getTimeoutUs(entry.task)
                 : entry.firstResultUs >= 0 && elapsedUs > getJobTimeoutUs(entry.firstResultUs);
+    }
+
+    private void setReady(TaskEntry entry, boolean isReady) {
+        if (isReady && !entry.ready) {
+            readyEntries.add(entry);
+        } else if (!isReady && entry.ready) {
+            readyEntries.remove(entry);
+        }
+        entry.ready = isReady;
     }
 
     private CostEstimate getCostEstimate(Task task) {

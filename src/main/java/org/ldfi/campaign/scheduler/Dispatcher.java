@@ -21,7 +21,7 @@ import org.ldfi.solver.Task;
 
 /**
  * Chooses which worker gets which task. Campaigns share the workers by start-time fair queueing on worker time. Idle
- * slots are filled first, one task for each worker in turn; then cheap experiments are added in batches.
+ * slots are filled first, one task or one batch of cheap experiments for each worker in turn.
  *
  * <p>A JVM runs the solver several times faster once it has compiled it. So the workers that have run solver jobs get
  * jobs first and experiments last (journal/scaling.md). A slow worker gets a task only if no other is idle.
@@ -32,6 +32,8 @@ final class Dispatcher {
 
     private static final Comparator<Session> JOB_TIME_ORDER = Comparator.comparingLong(session -> session.jobTimeUs);
 
+    final CommitWindow commitWindow = new CommitWindow();
+
     private final Term term;
     private final SessionTable sessions;
     private final Map<Long, CampaignQueue> queuesById = new LinkedHashMap<>();
@@ -41,6 +43,8 @@ final class Dispatcher {
     private long virtualTimeUs;
     private int liveSlotCount;
     private long nowMs;
+    /** Whether the commit window allows no further batch. */
+    private boolean throttled;
 
     Dispatcher(Term term, SessionTable sessions) {
         this.term = term;
@@ -87,7 +91,8 @@ final class Dispatcher {
         }
     }
 
-    void onTick() {
+    void onTick(long queueDelayMs) {
+        commitWindow.adjustLimit(countBatchedLeases(), queueDelayMs);
         nowMs = term.getTimeMs();
         liveSlotCount = sessions.countLiveSlots();
         candidates.removeIf(session -> !canAccept(session));
@@ -101,6 +106,7 @@ final class Dispatcher {
     Set<Session> assignTasks() {
         nowMs = term.getTimeMs();
         Set<Session> served = new LinkedHashSet<>();
+        updateThrottle();
         if (!hasWork()) {
             return served;
         }
@@ -119,17 +125,16 @@ final class Dispatcher {
                 slow.add(session);
             } else if (session.jobTimeUs > 0) {
                 solvers.add(session);
-            } else if (assignTask(session)) {
+            } else if (serveSession(session)) {
                 served.add(session);
                 idle.add(session);
             }
         }
         solvers.sort(JOB_TIME_ORDER);
         solvers.addAll(idle);
-        fillSessions(new ArrayDeque<>(solvers), Session::hasFreeSlot, served);
-        fillSessions(new ArrayDeque<>(slow), Session::hasFreeSlot, served);
-        busy.addAll(served);
-        fillSessions(new ArrayDeque<>(busy), session -> session.hasBatchRoom(1), served);
+        fillSessions(solvers, Session::hasFreeSlot, served);
+        fillSessions(slow, Session::hasFreeSlot, served);
+        fillSessions(busy, session -> session.hasBatchRoom(1), served);
         candidates.removeAll(served);
         return served;
     }
@@ -153,28 +158,35 @@ final class Dispatcher {
         }
     }
 
-    private void fillSessions(Queue<Session> rotation, Predicate<Session> hasRoom, Set<Session> served) {
+    private void fillSessions(List<Session> order, Predicate<Session> hasRoom, Set<Session> served) {
+        Queue<Session> rotation = new ArrayDeque<>(order);
         while (!rotation.isEmpty() && hasWork()) {
             Session session = rotation.remove();
-            if (hasRoom.test(session) && assignTask(session)) {
+            if (hasRoom.test(session) && serveSession(session)) {
                 served.add(session);
                 rotation.add(session);
             }
         }
     }
 
-    private boolean assignTask(Session session) {
+    /** Grants one task or one whole batch, because a reply costs the leader as much as ten results. */
+    private boolean serveSession(Session session) {
         TaskEntry entry = chooseTask(session);
-        if (entry != null) {
-            grantTask(session, entry);
+        if (entry == null) {
+            return false;
         }
-        return entry != null;
+        do {
+            grantTask(session, entry);
+            entry = entry.queue.isBatchable(entry.task) && session.hasBatchRoom(1) ? chooseTask(session) : null;
+        } while (entry != null && entry.queue.isBatchable(entry.task) && isWithinShare(session, entry.queue));
+        updateThrottle();
+        return true;
     }
 
     private @Nullable TaskEntry chooseTask(Session session) {
         TaskEntry chosen = null;
         for (CampaignQueue queue : queuesById.values()) {
-            if (!queue.hasWork() || session.isBackingOff(queue, nowMs)) {
+            if (!hasWork(queue) || session.isBackingOff(queue, nowMs)) {
                 continue;
             }
             // A campaign earns no credit while it has no work.
@@ -195,12 +207,14 @@ final class Dispatcher {
         session.grantedEntries.add(entry);
     }
 
-    /** Keeps the end of a queue for the workers that become idle first, rather than in one worker's batch. */
     private boolean fitsWorker(Session session, TaskEntry entry) {
-        return session.hasFreeSlot()
-                || !entry.queue.isBatchable(entry.task)
-                || (long) session.getLeaseCount() * Math.max(1, liveSlotCount)
-                        <= (long) session.getSlotCount() * (entry.queue.getReadyCount() + entry.queue.leaseCount);
+        return session.hasFreeSlot() || !entry.queue.isBatchable(entry.task) || isWithinShare(session, entry.queue);
+    }
+
+    /** Keeps the end of a queue for the workers that become idle first, rather than in one worker's batch. */
+    private boolean isWithinShare(Session session, CampaignQueue queue) {
+        return (long) session.getLeaseCount() * Math.max(1, liveSlotCount)
+                < (long) session.getSlotCount() * (queue.getReadyCount() + queue.leaseCount);
     }
 
     /** A task that has failed on a worker goes to another one, while there is another that could run it. */
@@ -248,11 +262,27 @@ final class Dispatcher {
 
     private boolean hasWork() {
         for (CampaignQueue queue : queuesById.values()) {
-            if (queue.hasWork()) {
+            if (hasWork(queue)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean hasWork(CampaignQueue queue) {
+        return queue.hasWork() && !(throttled && queue.startsWithBatch());
+    }
+
+    private void updateThrottle() {
+        throttled = commitWindow.isFull(countBatchedLeases());
+    }
+
+    private int countBatchedLeases() {
+        int count = 0;
+        for (CampaignQueue queue : queuesById.values()) {
+            count += queue.leaseCount - queue.slotLeaseCount;
+        }
+        return count;
     }
 
     private static boolean canAccept(Session session) {

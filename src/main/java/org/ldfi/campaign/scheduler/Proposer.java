@@ -24,7 +24,7 @@ import org.ldfi.solver.SearchVersion;
  * earlier entries commit share one entry. An entry over the log's size limit is split into chunks.
  */
 final class Proposer {
-    private static final int MAX_IN_FLIGHT_ENTRY_COUNT = 4;
+    private static final int MAX_IN_FLIGHT_ENTRY_COUNT = 2;
     private static final int MAX_BATCH_BYTES = 512 << 10;
     private static final int CHUNK_BYTES = 1 << 20;
     private static final long MAX_BACKLOG_BYTES = 128 << 20;
@@ -34,9 +34,10 @@ final class Proposer {
     private final TreeMap<Long, List<Proposal>> inFlightBySequence = new TreeMap<>();
     private long lastSequence;
     private long backlogBytes;
+    private long minCommitTimeMs = Integer.MAX_VALUE;
     private boolean flushScheduled;
 
-    private record Proposal(Command command, CompletableFuture<Message> outcome) {}
+    private record Proposal(Command command, long timeMs, CompletableFuture<Message> outcome) {}
 
     Proposer(Term term) {
         this.term = term;
@@ -47,6 +48,14 @@ final class Proposer {
         if (backlogBytes > MAX_BACKLOG_BYTES) {
             throw new UnavailableException("the log is " + backlogBytes + " bytes behind; retry later");
         }
+    }
+
+    /** Returns how much longer than the quickest commit of this term the oldest uncommitted command has waited. */
+    long getQueueDelayMs() {
+        Proposal oldest = inFlightBySequence.isEmpty()
+                ? queue.peek()
+                : inFlightBySequence.firstEntry().getValue().get(0);
+        return oldest == null ? 0 : Math.max(0, term.getTimeMs() - oldest.timeMs() - minCommitTimeMs);
     }
 
     /** Returns the command's outcome, which completes under the lock, when the committed command has been applied. */
@@ -66,6 +75,10 @@ final class Proposer {
 
     void onEntryApplied(long sequence, List<Message> outcomes) {
         List<Proposal> proposals = removeEntry(sequence);
+        if (!proposals.isEmpty()) {
+            minCommitTimeMs = Math.min(
+                    minCommitTimeMs, term.getTimeMs() - proposals.get(0).timeMs());
+        }
         for (int index = 0; index < proposals.size(); index++) {
             CompletableFuture<Message> future = proposals.get(index).outcome();
             if (outcomes.get(index) instanceof Rejection rejection) {
@@ -77,7 +90,7 @@ final class Proposer {
     }
 
     private Proposal createProposal(Command.Builder command) {
-        Proposal proposal = new Proposal(command.build(), new CompletableFuture<>());
+        Proposal proposal = new Proposal(command.build(), term.getTimeMs(), new CompletableFuture<>());
         backlogBytes += proposal.command().getSerializedSize();
         return proposal;
     }

@@ -121,6 +121,7 @@ final class Scheduler {
                 session.settleLease(report);
             }
         }
+        dispatcher.commitWindow.addPendingReports(entries.size());
         if (session != null) {
             dispatcher.offerSession(session);
             scheduleDispatch();
@@ -133,6 +134,7 @@ final class Scheduler {
                     if (reply != null && session != null) {
                         trackTargetFailures(session, request, reply);
                     }
+                    dispatcher.commitWindow.addPendingReports(-entries.size());
                     for (TaskEntry entry : entries) {
                         entry.pendingReportCount--;
                         if (!entry.closed) {
@@ -179,7 +181,7 @@ final class Scheduler {
         lastTickMs = nowMs;
         sessions.expireSessions();
         finishAdoption();
-        dispatcher.onTick();
+        dispatcher.onTick(proposer.getQueueDelayMs());
         dispatchTasks();
         long prefetchIntervalMs = sessions.getSessions().size() * 1000L / PREFETCH_REPLIES_PER_SECOND;
         answerPolls(session -> {

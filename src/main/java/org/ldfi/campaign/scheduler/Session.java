@@ -18,7 +18,7 @@ import org.ldfi.solver.Task;
 /** What the leader knows about one start of one worker: its outstanding poll and its leases. */
 final class Session {
     /** A worker gets batches of up to this much work for each slot, and more when half of it is left. */
-    private static final long BATCH_WINDOW_US = 200_000;
+    private static final long BATCH_WINDOW_US = 400_000;
 
     private static final long MIN_BACKOFF_MS = 100;
     private static final long MAX_BACKOFF_MS = 5_000;

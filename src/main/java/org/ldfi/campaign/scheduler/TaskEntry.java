@@ -18,6 +18,8 @@ final class TaskEntry {
     long firstResultUs = -1;
 
     boolean closed;
+    /** Whether the entry is among the ready ones of its queue, which costs more to look up there. */
+    boolean ready;
     /** The workers that were evicted while they held this solver job, and have not come back with it. */
     private Set<String> lostWorkerIds = Set.of();
 

@@ -18,7 +18,7 @@ import org.ldfi.campaign.proto.WorkerIdentity;
 /** Sends reports in batches while later tasks run, and repeats each until the leader has acknowledged it. */
 final class Reporter {
     /** While a worker has queued tasks, a report waits this long for others to share its request. */
-    private static final long LINGER_MS = 40;
+    private static final long LINGER_MS = 100;
 
     private static final long TIMEOUT_MS = 5_000;
     private static final int MAX_IN_FLIGHT_COUNT = 4;

@@ -32,6 +32,9 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
     /** What a worker uses outside its heap at the most, while it compiles the solver. */
     private static final long PEAK_WORKER_OVERHEAD_MIB = 224;
 
+    /** The optimizing compiler competes with the work during a node's first minutes; journal/jvm-options.md. */
+    private static final String INLINING_OPTION = "-XX:FreqInlineSize=100";
+
     /** Returns the memory of this machine or container. */
     public static long getMachineMemoryMib() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
@@ -87,6 +90,7 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
                 "-XX:MaxGCPauseMillis=50",
                 "-XX:MaxNewSize=" + Math.min(384, coordinatorHeapMib / 2) + "m",
                 "-XX:ActiveProcessorCount=" + Math.min(8, Runtime.getRuntime().availableProcessors()),
+                INLINING_OPTION,
                 "-XX:+PerfDisableSharedMem",
                 "-XX:+ExitOnOutOfMemoryError");
     }
@@ -103,6 +107,7 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
                 // Sizes the compiler and I/O thread pools for the worker's share of the machine.
                 "-XX:ActiveProcessorCount="
                         + Math.min(workerSlots + 1, Runtime.getRuntime().availableProcessors()),
+                INLINING_OPTION,
                 "-XX:+PerfDisableSharedMem");
     }
 }

@@ -5,6 +5,8 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCalls;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.ldfi.campaign.proto.SubmitReply;
@@ -13,9 +15,13 @@ import org.ldfi.campaign.scheduler.Coordinator;
 import org.ldfi.cluster.proto.CampaignsGrpc;
 import org.ldfi.cluster.proto.WorkGrpc;
 import org.ldfi.cluster.rpc.Rpc;
+import org.ldfi.cluster.thread.Threads;
 
 /** The gRPC services that pass calls on to the current coordinator. {@code coordinator} throws while there is none. */
 record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metrics) {
+    /** A reply completes under the coordinator's lock, which should not be held while it is serialized. */
+    private static final Executor REPLY_EXECUTOR = Executors.newSingleThreadExecutor(Threads.createFactory("reply"));
+
     ServerServiceDefinition createWorkService() {
         return ServerServiceDefinition.builder(WorkGrpc.getServiceDescriptor())
                 .addMethod(bindMethod(WorkGrpc.getPollMethod(), Coordinator::pollLeader))
@@ -55,6 +61,7 @@ record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metric
                 ServerCalls.asyncUnaryCall((request, observer) -> Rpc.sendReply(
                         observer,
                         CompletableFuture.completedFuture(request)
-                                .thenCompose(value -> handler.apply(coordinator.get(), value)))));
+                                .thenCompose(value -> handler.apply(coordinator.get(), value))
+                                .whenCompleteAsync((reply, failure) -> {}, REPLY_EXECUTOR))));
     }
 }

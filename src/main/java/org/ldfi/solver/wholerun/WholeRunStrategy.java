@@ -33,7 +33,7 @@ import org.ldfi.solver.wholerun.RequestClass.Result;
 /** Runs every candidate that no whole-run clause settles: one size at a time, for each class of requests. */
 public final class WholeRunStrategy implements Strategy {
     private static final int MIN_WINDOW_SIZE = 4096;
-    private static final int WINDOW_SIZE_PER_WORKER = 16;
+    private static final int WINDOW_SIZE_PER_WORKER = 64;
 
     /** A candidate whose results may now suffice to settle it. */
     private record Check(RequestClass requestClass, PendingCandidate candidate) {}
