@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.StatusRequest;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.SubmitReply;
@@ -30,6 +31,8 @@ final class RandomScenario {
     private static final long HEALED_TIMEOUT_MS = 3_600_000;
 
     final SimulatedCluster cluster;
+    /** Whether the client cancels each campaign within seconds, so that results arrive after its end. */
+    boolean cancelsCampaigns;
 
     private final Simulator simulator;
     private final Random random;
@@ -77,7 +80,11 @@ final class RandomScenario {
         for (CompletableFuture<SubmitReply> submission : submissions) {
             CampaignSummary summary =
                     cluster.getStatus(submission.join().getCampaignId()).getSummary();
-            assertThat(summary.getStopReason()).as(summary.getStopMessage()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+            if (!cancelsCampaigns || summary.getStopReason() != StopReason.STOP_REASON_CANCELLED) {
+                assertThat(summary.getStopReason())
+                        .as(summary.getStopMessage())
+                        .isEqualTo(StopReason.STOP_REASON_COMPLETE);
+            }
         }
     }
 
@@ -114,6 +121,17 @@ final class RandomScenario {
                 cluster.client.callUntilAnswered(coordinator -> coordinator.submitCampaign(request));
         submissions.add(submission);
         Futures.observeOutcome(submission, (reply, failure) -> scheduleStatus(reply.getCampaignId()));
+        if (cancelsCampaigns) {
+            Futures.observeOutcome(submission, (reply, failure) -> scheduleCancellation(reply.getCampaignId()));
+        }
+    }
+
+    private void scheduleCancellation(long campaignId) {
+        CancelRequest request =
+                CancelRequest.newBuilder().setCampaignId(campaignId).build();
+        simulator.schedule(
+                random.nextInt(3_000),
+                () -> cluster.client.callUntilAnswered(coordinator -> coordinator.cancelCampaign(request)));
     }
 
     /** Asks any coordinator, so that deposed leaders are asked too. */

@@ -8,11 +8,15 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Runs seeded scenarios. Choose them with {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=N}. */
 class SimulationTest {
     private static final int DEFAULT_SEED_COUNT = 400;
+    /** These seeds run a second time, with cancellations. */
+    private static final int CANCELLING_SEED_STRIDE = 8;
+
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
     private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", DEFAULT_SEED_COUNT);
 
@@ -20,8 +24,13 @@ class SimulationTest {
     void everySeedKeepsThePromisesAndTheSeedsReachEveryRarePath() {
         Set<Probe> probes = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .parallel()
-                .mapToObj(seed -> runScenario(seed, consensus -> {}).probes)
-                .flatMap(Set::stream)
+                .boxed()
+                .flatMap(seed -> Stream.concat(
+                        Stream.of(runScenario(seed, consensus -> {})),
+                        seed % CANCELLING_SEED_STRIDE == 0
+                                ? Stream.of(runScenario(seed, consensus -> {}, true))
+                                : Stream.empty()))
+                .flatMap(simulator -> simulator.probes.stream())
                 .collect(Collectors.toSet());
 
         if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
@@ -63,7 +72,12 @@ class SimulationTest {
     }
 
     private static Simulator runScenario(long seed, Consumer<SimulatedConsensus> plantFault) {
+        return runScenario(seed, plantFault, false);
+    }
+
+    private static Simulator runScenario(long seed, Consumer<SimulatedConsensus> plantFault, boolean cancelsCampaigns) {
         RandomScenario scenario = new RandomScenario(seed);
+        scenario.cancelsCampaigns = cancelsCampaigns;
         plantFault.accept(scenario.cluster.consensus);
         try {
             scenario.run();
