@@ -7,7 +7,7 @@ package org.ldfi.campaign.scheduler;
  */
 final class CommitWindow {
     private static final int MIN_TASK_COUNT = 2048;
-    private static final long TARGET_QUEUE_DELAY_MS = 50;
+    private static final long TARGET_QUEUE_DELAY_MS = 40;
     /** The relative change in one tick for each millisecond of error. A lease shows in the delay several ticks later. */
     private static final double GAIN_PER_MS = 0.0005;
 

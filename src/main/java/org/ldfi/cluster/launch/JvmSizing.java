@@ -1,7 +1,10 @@
 package org.ldfi.cluster.launch;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.ldfi.model.InputException;
 
@@ -34,6 +37,8 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
 
     /** The optimizing compiler competes with the work during a node's first minutes; journal/jvm-options.md. */
     private static final String INLINING_OPTION = "-XX:FreqInlineSize=100";
+
+    private static final Path HUGE_PAGE_SETTING = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
     /** Returns the memory of this machine or container. */
     public static long getMachineMemoryMib() {
@@ -92,7 +97,18 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
                 "-XX:ActiveProcessorCount=" + Math.min(8, Runtime.getRuntime().availableProcessors()),
                 INLINING_OPTION,
                 "-XX:+PerfDisableSharedMem",
+                // A quarter more results a second; journal/scaling.md.
+                offersHugePages() ? "-XX:+UseTransparentHugePages" : "-XX:-UseTransparentHugePages",
                 "-XX:+ExitOnOutOfMemoryError");
+    }
+
+    /** Returns whether the kernel gives huge pages to a process that asks. Otherwise asking is useless, or warns. */
+    private static boolean offersHugePages() {
+        try {
+            return Files.readString(HUGE_PAGE_SETTING).contains("[madvise]");
+        } catch (IOException exception) {
+            return false;
+        }
     }
 
     public List<String> listWorkerOptions(int workerSlots) {

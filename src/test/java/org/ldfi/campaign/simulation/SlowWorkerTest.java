@@ -79,7 +79,7 @@ class SlowWorkerTest {
 
     @Test
     void workersThatPauseInAJobAndComeBackDoNotCountAsDead() {
-        List<SimulatedWorker> holders = hangJobs();
+        List<SimulatedWorker> holders = startEndlessJobs();
 
         // All holders go silent, so the job goes to a further worker. The newest one is also evicted.
         for (int index = 0; index < 12; index++) {
@@ -95,7 +95,7 @@ class SlowWorkerTest {
 
     @Test
     void aLongJobKeepsItsLeaseThroughAPauseThatAShortOneWouldNot() {
-        List<SimulatedWorker> holders = hangJobs();
+        List<SimulatedWorker> holders = startEndlessJobs();
         SimulatedWorker holder = holders.get(0);
 
         holder.getProcess().pause(6_000);
@@ -109,7 +109,7 @@ class SlowWorkerTest {
     }
 
     /** Starts campaign 1, and returns the growing list of the workers that got a job, none of which ends. */
-    private List<SimulatedWorker> hangJobs() {
+    private List<SimulatedWorker> startEndlessJobs() {
         List<SimulatedWorker> holders = new ArrayList<>();
         observeLeases((worker, lease) -> {
             if (lease.getTask().hasJob()) {
