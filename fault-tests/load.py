@@ -14,6 +14,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
+from itertools import cycle, islice
 from pathlib import Path
 from typing import Any
 
@@ -53,8 +54,10 @@ class Load:
         self._export_directory.mkdir(parents=True)
         shutil.copy(cluster_directory / history.CLUSTER_FILE, run_directory)
 
-    def start_clients(self, submitter_count: int) -> None:
-        self._submitters += [start_thread(partial(self._submit_campaigns, index)) for index in range(submitter_count)]
+    def start_clients(self, submitter_count: int, extra_workload_names: Sequence[str] = ()) -> None:
+        """Each of extra_workload_names gets one more submitter, which repeats that workload."""
+        name_lists = [*islice(cycle(SUBMITTER_WORKLOADS), submitter_count), *((name,) for name in extra_workload_names)]
+        self._submitters += [start_thread(partial(self._submit_campaigns, *each)) for each in enumerate(name_lists)]
         self._pollers += [
             start_thread(partial(self._poll, self.read_status, POLL_INTERVAL_S)),
             start_thread(partial(self._poll, self._read_cluster_status, CLUSTER_STATUS_INTERVAL_S)),
@@ -115,9 +118,8 @@ class Load:
         while not self._stop_all.wait(interval_s):
             read()
 
-    def _submit_campaigns(self, submitter_index: int) -> None:
+    def _submit_campaigns(self, submitter_index: int, workload_names: Sequence[str]) -> None:
         generator = random.Random(f"{self._seed}:{submitter_index}")
-        workload_names = SUBMITTER_WORKLOADS[submitter_index % len(SUBMITTER_WORKLOADS)]
         campaign_count = 0
         while not self._stop_submitting.is_set():
             campaign_count += 1
@@ -223,13 +225,14 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True, help="a new run directory")
     parser.add_argument("--duration", type=float, required=True, help="seconds to submit for, or until SIGTERM")
     parser.add_argument("--submitters", type=int, default=6, help="campaigns at once, without the probes")
+    parser.add_argument("--extra-workload", action="append", default=[], choices=WORKLOADS, help="adds a submitter")
     parser.add_argument("--probe-interval", type=float, default=6, help="seconds between two probe campaigns")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     load = Load(options.program, options.cluster, options.output, options.seed)
     (options.output / history.FAULT_LOG).touch()
     probe_ports(options.program, options.cluster, [], load.recorder)
-    load.start_clients(options.submitters)
+    load.start_clients(options.submitters, options.extra_workload)
     deadline = time.monotonic() + options.duration
     interrupted = threading.Event()
     signal.signal(signal.SIGTERM, lambda number, frame: interrupted.set())

@@ -52,6 +52,7 @@ WORKLOADS = {
     "clean": Workload("playback-clean-small", 3, ("--pack", "off", "--experiment-delay", "50ms")),
     "tight": Workload("playback-tight-small", 3, ("--pack", "off", "--experiment-delay", "50ms")),
     "wide": Workload("playback-wide-small", 3, ("--experiment-delay", "50ms")),
+    "playback": Workload("playback", 3, ("--pack", "on")),
     "cancelled": Workload(
         "playback-small", 3, (*WHOLE_RUN, "--experiment-delay", "300ms"), expected_stop_reasons=("cancelled",)
     ),
