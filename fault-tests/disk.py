@@ -30,10 +30,10 @@ class Disk:
         self._image.touch()
         os.truncate(self._image, DISK_SIZE_BYTES)
         run_command("mkfs.ext4", "-q", "-m", 0, self._image)
-        self._mount()
+        self._mount_file_system()
 
     def discard_unsynced_writes(self) -> None:
-        """Stops the file system without flushing its journal or the page cache. Call remount afterwards."""
+        """Stops the file system without flushing its journal or the page cache. Call remount_file_system afterwards."""
         descriptor = os.open(self._mount_point, os.O_RDONLY)
         try:
             if not self._mount_point.is_mount() or os.major(os.fstat(descriptor).st_dev) != LOOP_DEVICE_MAJOR:
@@ -42,9 +42,9 @@ class Disk:
         finally:
             os.close(descriptor)
 
-    def remount(self) -> None:
+    def remount_file_system(self) -> None:
         run_command("umount", self._mount_point)
-        self._mount()
+        self._mount_file_system()
 
     def wipe_data(self) -> None:
         shutil.rmtree(self.data_directory)
@@ -71,5 +71,5 @@ class Disk:
     def release_filled_space(self) -> None:
         self._filler.unlink()
 
-    def _mount(self) -> None:
+    def _mount_file_system(self) -> None:
         run_command("mount", "-o", "loop", self._image, self._mount_point)

@@ -16,7 +16,7 @@ class Injector:
         self._recorder = recorder
 
     @contextmanager
-    def kill(self, nodes: Sequence[Node], kind: str = "kill") -> Iterator[None]:
+    def kill_nodes(self, nodes: Sequence[Node], kind: str = "kill") -> Iterator[None]:
         """Kills the nodes at one moment, and restarts them afterwards. The caller may alter their disks in between."""
         for node in nodes:
             node.pause_process()
@@ -26,21 +26,21 @@ class Injector:
         for node in nodes:
             node.stop_process()
         for disk in disks:
-            disk.remount()
+            disk.remount_file_system()
         with self.log_fault(kind, nodes):
             yield
         for node in nodes:
             node.start_process()
 
     @contextmanager
-    def terminate(self, node: Node) -> Iterator[None]:
+    def terminate_node(self, node: Node) -> Iterator[None]:
         node.stop_process(signal.SIGTERM)
         with self.log_fault("terminate", [node]):
             yield
         node.start_process()
 
     @contextmanager
-    def pause(self, nodes: Sequence[Node]) -> Iterator[None]:
+    def pause_nodes(self, nodes: Sequence[Node]) -> Iterator[None]:
         for node in nodes:
             node.pause_process()
         with self.log_fault("pause", nodes):
@@ -49,7 +49,9 @@ class Injector:
             node.resume_process()
 
     @contextmanager
-    def partition(self, nodes: Sequence[Node], other_nodes: Sequence[Node], one_way: bool = False) -> Iterator[None]:
+    def partition_network(
+        self, nodes: Sequence[Node], other_nodes: Sequence[Node], one_way: bool = False
+    ) -> Iterator[None]:
         """Drops the packets from nodes to other_nodes and, unless one_way, those in the opposite direction."""
         conditions = {node: match_sources(nodes) for node in other_nodes}
         if not one_way:

@@ -13,7 +13,7 @@ COMMIT_INDEX_METRIC = "ldfi_coordinator_commit_index"
 
 def replace_coordinator(context: Context) -> None:
     node = context.draw_minority()[0]
-    with context.injector.kill([node], "wiped-disk"):
+    with context.injector.kill_nodes([node], "wiped-disk"):
         context.cluster.disks[node].wipe_data()
         context.hold_fault_with_probe()
         context.load.run_operator_command([SUCCESS], "replace", node.name)
@@ -22,14 +22,14 @@ def replace_coordinator(context: Context) -> None:
 def move_coordinator(context: Context) -> None:
     """Gives a lost coordinator another address, then restarts the other nodes one by one."""
     node = context.draw_minority()[0]
-    with context.injector.kill([node], "wiped-disk"):
+    with context.injector.kill_nodes([node], "wiped-disk"):
         context.cluster.disks[node].wipe_data()
         node.change_host(context.cluster.allocate_host())
         context.load.run_operator_command([SUCCESS], "replace", node.name, "--host", node.host)
         # The harness reads /metrics by host, which the certificate must name.
         context.load.run_operator_command([SUCCESS], "certificates")
     for other_node in context.get_other_nodes([node]):
-        with context.injector.terminate(other_node):
+        with context.injector.terminate_node(other_node):
             context.hold_fault(0, 1)
 
 
@@ -38,7 +38,7 @@ def attempt_unsafe_repairs(context: Context) -> None:
     create_backup(context)
     context.load.run_operator_command([REFUSED], "recover", ACCEPT_DATA_LOSS)
     context.load.run_operator_command([REFUSED], "restore", context.cluster.backup_path)
-    with context.injector.kill(context.draw_followers()[:len(context.cluster.coordinators) // 2]):
+    with context.injector.kill_nodes(context.draw_followers()[:len(context.cluster.coordinators) // 2]):
         context.load.run_operator_command([REFUSED], "replace", context.leader.name)
 
 
@@ -46,9 +46,9 @@ def recover_without_minority(context: Context) -> None:
     """A majority of the logs is left, so nothing may be lost. The minority then returns from the previous epoch."""
     restarted, *followers = context.draw_followers()
     missing = [context.leader, *followers][:len(context.cluster.coordinators) // 2]
-    with context.injector.kill(missing):
+    with context.injector.kill_nodes(missing):
         context.hold_fault(3, 6)
-        with context.injector.kill([restarted], "power-loss"):
+        with context.injector.kill_nodes([restarted], "power-loss"):
             context.hold_fault(0, 1)
         wait_until_recoverable(context)
         with context.injector.log_rollback(get_time_ms()):
@@ -61,10 +61,10 @@ def recover_from_lagging_minority(context: Context) -> None:
     coordinators = context.cluster.coordinators
     lagging = context.draw_followers()[:len(coordinators) // 2]
     with context.injector.log_rollback(wait_until_replicated(context)):
-        with context.injector.partition(lagging, context.get_other_nodes(lagging)):
+        with context.injector.partition_network(lagging, context.get_other_nodes(lagging)):
             context.hold_fault_with_probe()
             wiped = [node for node in coordinators if node not in lagging]
-            with context.injector.kill(wiped, "wiped-disk"):
+            with context.injector.kill_nodes(wiped, "wiped-disk"):
                 for node in wiped:
                     context.cluster.disks[node].wipe_data()
         with context.injector.log_fault("lost-majority", wiped):
@@ -79,7 +79,7 @@ def restore_backup(context: Context) -> None:
     backup_start_ms = create_backup(context)
     context.load.start_probe().wait(PROBE_SUBMISSION_TIMEOUT_S)
     context.hold_fault(3, 8)
-    with context.injector.kill(coordinators), context.injector.log_rollback(backup_start_ms):
+    with context.injector.kill_nodes(coordinators), context.injector.log_rollback(backup_start_ms):
         for node in coordinators if context.generator.random() < 0.5 else []:
             context.cluster.disks[node].wipe_data()
         node = context.generator.choice(coordinators)
@@ -89,7 +89,7 @@ def restore_backup(context: Context) -> None:
 
 def cancel_campaign_and_cut_power(context: Context) -> None:
     context.load.start_cancelled_campaign().wait(OPERATOR_TIMEOUT_S)
-    with context.injector.kill(context.cluster.coordinators, "power-loss"):
+    with context.injector.kill_nodes(context.cluster.coordinators, "power-loss"):
         context.hold_fault(0, 2)
 
 

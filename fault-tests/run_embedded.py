@@ -52,7 +52,7 @@ class EmbeddedCampaign:
                 self._disk.discard_unsynced_writes()
                 process.kill()
                 process.wait()
-                self._disk.remount()
+                self._disk.remount_file_system()
             else:
                 self._disk.fill_free_space()
                 error_output = process.communicate(timeout=COMMAND_TIMEOUT_S)[1]
@@ -64,7 +64,7 @@ class EmbeddedCampaign:
         """Resumes the campaign with options, cuts the power as soon as it exits, and reads its output directory."""
         process = subprocess.run([*self._command, *options], capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
         self._disk.discard_unsynced_writes()
-        self._disk.remount()
+        self._disk.remount_file_system()
         if process.returncode not in (1, 3):
             yield f"resuming gave exit code {process.returncode}: {process.stderr[-500:]}"
             return

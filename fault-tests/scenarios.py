@@ -49,7 +49,7 @@ class Context:
 
 
 def kill_leader(context: Context) -> None:
-    with context.injector.kill([context.leader]):
+    with context.injector.kill_nodes([context.leader]):
         context.hold_fault_with_probe()
 
 
@@ -58,51 +58,51 @@ def kill_nodes_repeatedly(context: Context) -> None:
     for _ in range(5):
         kind = context.generator.choice(["kill", "power-loss"])
         node = context.generator.choice([*context.cluster.coordinators, context.draw_worker()])
-        with context.injector.kill([node], kind):
+        with context.injector.kill_nodes([node], kind):
             context.hold_fault(0, 1)
         context.hold_fault(0.5, 6)
 
 
 def kill_cluster(context: Context) -> None:
-    with context.injector.kill(context.cluster.nodes):
+    with context.injector.kill_nodes(context.cluster.nodes):
         context.hold_fault(0, 2)
 
 
 def cut_power_to_coordinators(context: Context) -> None:
-    with context.injector.kill(context.cluster.coordinators, "power-loss"):
+    with context.injector.kill_nodes(context.cluster.coordinators, "power-loss"):
         context.hold_fault(0, 2)
 
 
 def cut_power_to_cluster(context: Context) -> None:
-    with context.injector.kill(context.cluster.nodes, "power-loss"):
+    with context.injector.kill_nodes(context.cluster.nodes, "power-loss"):
         context.hold_fault(0, 2)
 
 
 def terminate_node(context: Context) -> None:
-    with context.injector.terminate(context.generator.choice(context.cluster.nodes)):
+    with context.injector.terminate_node(context.generator.choice(context.cluster.nodes)):
         context.hold_fault(0, 3)
 
 
 def kill_worker(context: Context) -> None:
-    with context.injector.kill([context.draw_worker()]):
+    with context.injector.kill_nodes([context.draw_worker()]):
         context.hold_fault_with_probe()
 
 
 def pause_nodes_repeatedly(context: Context) -> None:
     """Pauses that outlast a lease or an election timeout produce duplicate results and deposed leaders."""
     for node in (context.draw_worker(), context.leader, context.draw_worker(), context.draw_followers()[0]):
-        with context.injector.pause([node]):
+        with context.injector.pause_nodes([node]):
             context.hold_fault(2, 7)
         context.hold_fault(0, 2)
 
 
 def pause_leader_for_over_a_minute(context: Context) -> None:
-    with context.injector.pause([context.leader]):
+    with context.injector.pause_nodes([context.leader]):
         end_time = time.monotonic() + LONG_PAUSE_S
         context.hold_fault_with_probe()
-        with context.injector.pause([context.draw_worker()]):
+        with context.injector.pause_nodes([context.draw_worker()]):
             context.hold_fault(5, 10)
-        with context.injector.kill([context.draw_worker()]):
+        with context.injector.kill_nodes([context.draw_worker()]):
             context.hold_fault(0, 5)
         time.sleep(max(0.0, end_time - time.monotonic()))
 
@@ -110,14 +110,14 @@ def pause_leader_for_over_a_minute(context: Context) -> None:
 def isolate_leader(context: Context) -> None:
     """The leader keeps one worker and one client on its side."""
     side = [context.leader, context.draw_worker()]
-    with context.injector.partition(side, context.get_other_nodes(side)):
+    with context.injector.partition_network(side, context.get_other_nodes(side)):
         context.load.start_status_read(context.leader.name, context.leader.command_prefix)
         context.hold_fault_with_probe()
 
 
 def isolate_follower(context: Context) -> None:
     side = context.draw_followers()[:1]
-    with context.injector.partition(side, context.get_other_nodes(side)):
+    with context.injector.partition_network(side, context.get_other_nodes(side)):
         context.load.start_status_read(side[0].name, side[0].command_prefix)
         context.hold_fault_with_probe()
 
@@ -127,25 +127,25 @@ def isolate_every_coordinator(context: Context) -> None:
     coordinators = context.cluster.coordinators
     with ExitStack() as stack:
         for index in range(1, len(coordinators)):
-            stack.enter_context(context.injector.partition([coordinators[index]], coordinators[:index]))
+            stack.enter_context(context.injector.partition_network([coordinators[index]], coordinators[:index]))
         context.hold_fault(5, 10)
 
 
 def partition_one_way(context: Context) -> None:
     side = context.draw_minority()
     senders, receivers = context.generator.sample([side, context.get_other_nodes(side)], 2)
-    with context.injector.partition(senders, receivers, one_way=True):
+    with context.injector.partition_network(senders, receivers, one_way=True):
         context.hold_fault_with_probe()
 
 
 def drop_acknowledgements(context: Context) -> None:
-    with context.injector.partition(context.cluster.coordinators, [context.draw_worker()], one_way=True):
+    with context.injector.partition_network(context.cluster.coordinators, [context.draw_worker()], one_way=True):
         context.hold_fault(3, 12)
 
 
 def cut_one_link(context: Context) -> None:
     first, second = context.generator.sample(context.cluster.coordinators, 2)
-    with context.injector.partition([first], [second]):
+    with context.injector.partition_network([first], [second]):
         context.hold_fault(5, 6)
         context.hold_fault_with_probe()
 
@@ -157,7 +157,7 @@ def lose_packets(context: Context) -> None:
 
 def wipe_disks(context: Context) -> None:
     nodes = context.draw_minority()
-    with context.injector.kill(nodes, "wiped-disk"):
+    with context.injector.kill_nodes(nodes, "wiped-disk"):
         for node in nodes:
             context.cluster.disks[node].wipe_data()
 
@@ -166,7 +166,7 @@ def roll_back_disks(context: Context) -> None:
     nodes = context.draw_minority()
     save_disk_copies(context, nodes)
     context.hold_fault(3, 8)
-    with context.injector.kill(nodes, "old-disk"):
+    with context.injector.kill_nodes(nodes, "old-disk"):
         for node in nodes:
             context.cluster.disks[node].restore_copy()
 
@@ -186,11 +186,11 @@ def offer_vote_after_disk_fault(context: Context, kind: str) -> None:
     lagging, current = followers[:lagging_count], [context.leader, *followers[lagging_count:]]
     save_disk_copies(context, [victim])
     with ExitStack() as outage:
-        with context.injector.partition(lagging, context.get_other_nodes(lagging)):
+        with context.injector.partition_network(lagging, context.get_other_nodes(lagging)):
             context.load.start_probe().wait(PROBE_SUBMISSION_TIMEOUT_S)
             context.hold_fault(2, 4)
-            outage.enter_context(context.injector.kill(current))
-            with context.injector.kill([victim], kind):
+            outage.enter_context(context.injector.kill_nodes(current))
+            with context.injector.kill_nodes([victim], kind):
                 disk = context.cluster.disks[victim]
                 if kind == "old-disk":
                     disk.restore_copy()
