@@ -48,7 +48,7 @@ def probe_ports(program: Path, cluster_directory: Path, listening: list[Address]
     with tempfile.TemporaryDirectory() as name:
         other_cluster, expired_certificate = Path(name) / "other", Path(name) / "expired.crt"
         signing_request = Path(name) / "request.csr"
-        hosts = ",".join(node["host"] for node in coordinators)
+        hosts = ",".join(f"{node['host']}:{node['port']}" for node in coordinators)
         for command in (
             [program, "cluster", "init", "--dir", other_cluster, "--coordinators", len(coordinators), "--hosts", hosts],
             ["openssl", "x509", "-x509toreq", "-in", tls_directory / "coordinator.crt", "-copy_extensions", "copy"]
