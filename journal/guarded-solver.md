@@ -13,7 +13,7 @@ shared machine whose load made them up to three times those of a quiet one.
 | --- | --- |
 | Derive every reached set, with subtrees cached by the faults that touch them | Built, as the path without bounds. It wins on small targets with many counters: cases that took over 4 minutes with bounds take seconds. At tens of microseconds a set, k=3 on playback.yaml would take weeks of CPU time. |
 | Clauses from whole runs, on Sat4j or a hitting-set solver | Built, in `benchmarks/`, as the monotone baseline. It is not exact, and does not finish (docs/performance.md). |
-| Decision diagrams over (result, duration), or a SAT encoding with adders | Not built. Retries unfold the call tree to hundreds of thousands of attempts, and durations do not collapse, so each would need arithmetic at every span. This is an estimate, not a measurement. |
+| Decision diagrams over (result, duration), or a SAT encoding with adders | Built, in `benchmarks/`, and raced in solver-designs.md. The diagrams finish playback.yaml only to k=2, and SAT to k=1. The diagrams win on fault trees. |
 | **Interval bounds, with branch and bound** | Chosen: about 80 s at k=3 and 450 s at k=4, for all eight classes. |
 
 The bounds are the slack bound that the design suggested, made sound for shared crashes: a bound counts its drops and its crashes, and

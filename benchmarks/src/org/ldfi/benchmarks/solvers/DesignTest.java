@@ -27,7 +27,9 @@ class DesignTest {
                     List.of(FaultKind.OUTAGE, FaultKind.PARTITION, FaultKind.DROP_RESPONSE), List.of(), List.of()));
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Integer.getInteger("ldfi.designs.count", 24));
+        // Seeds 113 and 124 fail if a SAT stub is constrained where its handler does not run.
+        return LongStream.concat(
+                LongStream.range(0, Integer.getInteger("ldfi.designs.count", 24)), LongStream.of(113, 124));
     }
 
     @ParameterizedTest
