@@ -2,6 +2,7 @@ package org.ldfi.mesh;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Request;
 
@@ -25,6 +26,15 @@ public record Mesh(
     public Mesh {
         requests = List.copyOf(requests);
         services = List.copyOf(services);
+    }
+
+    /** Visits every step of the client and of each endpoint once, nested steps included. */
+    public void visitSteps(Consumer<Step> visitor) {
+        entry.visitSteps(visitor);
+        telemetry.getSteps().forEach(step -> step.visitSteps(visitor));
+        for (Service service : services) {
+            service.endpoints().forEach(endpoint -> endpoint.steps().forEach(step -> step.visitSteps(visitor)));
+        }
     }
 
     /** A service, whose instances are named {@code NAME.0} to {@code NAME.(replicas - 1)}. */

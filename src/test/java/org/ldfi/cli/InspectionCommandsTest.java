@@ -6,8 +6,12 @@ import static org.ldfi.cli.Examples.CLEAN_SMALL;
 import static org.ldfi.cli.Examples.EXAMPLE;
 import static org.ldfi.cli.Examples.readExpectedSets;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.report.store.StoreJson;
 import tools.jackson.databind.JsonNode;
 
@@ -50,6 +54,15 @@ class InspectionCommandsTest {
         // 1 + 12 + 66 + 220 sets of up to 3 of the 12 points.
         assertThat(validate.assertExitCode(ExitCode.OK).out())
                 .contains("5 services, 7 instances", "12 injection points", "about 300 sets", "on 2 workers");
+    }
+
+    @Test
+    void validateNamesAConditionThatNoRequestSatisfies(@TempDir Path directory) throws IOException {
+        Path requests = Files.writeString(directory.resolve("requests.jsonl"), "{\"device\": \"TV\"}\n");
+
+        assertThat(runLdfi("validate", EXAMPLE, "--requests", requests).out())
+                .contains("no request has device in [tv]");
+        assertThat(runLdfi("validate", EXAMPLE).out()).doesNotContain("no request has");
     }
 
     @Test
