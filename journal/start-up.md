@@ -25,3 +25,13 @@ then silently ignores the archive. `-XX:+UseCompressedOops` makes it cap the hea
 
 Not tried: a native image, which needs another toolchain; and training the archive on a cluster client, so gRPC's classes still
 load from the jar.
+
+## Later changes
+
+| change | gain |
+| --- | --- |
+| `javac -XDstringConcat=inline`, so that the JVM generates no code for a concatenation | CPU time, the mean of 16 runs in alternating blocks on a loaded machine: `validate` 929 to 787 ms, `report` 3,603 to 3,163 ms, `run` on example.yaml 5,480 to 4,890 ms |
+| The mesh is parsed once in a command, not two or three times; the manifest once for each directory | Not timed by itself. In the profile a parse of playback.yaml takes 0.17 s of the main thread. |
+| Not kept: a class archive trained on a cluster client | `status` 2.5 to 1.8 CPU s. The training would have to start a cluster, or connect to ports that the user did not name. |
+
+What remains outside a campaign of playback.yaml, 2.2 s on 32 cores, is flat: no part takes over 0.4 s, and nearly all is code that runs once.
