@@ -137,6 +137,8 @@ class LauncherIT {
                 .assertExitCode(0);
         assertThat(shell.runCommand("PATH=$PWD/only-java ./ldfi --version").out())
                 .matches("ldfi \\d+\\.\\d+\\.\\d+\\S*\n");
+        shell.runCommand("PATH=$PWD/only-java ./ldfi validate 'un packed/examples/example.yaml' --mesh-processes 1")
+                .assertExitCode(ExitCode.OK);
     }
 
     @Test

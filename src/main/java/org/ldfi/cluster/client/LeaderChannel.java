@@ -120,9 +120,8 @@ final class LeaderChannel implements AutoCloseable {
 
             @Override
             public void onError(Throwable failure) {
-                connectionErrors.put(
-                        name,
-                        Objects.requireNonNullElse(failure.getCause(), failure).toString());
+                Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                connectionErrors.put(name, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
                 onCompleted();
             }
 
