@@ -13,13 +13,20 @@ import java.util.concurrent.TimeUnit;
  * <p>The process leads a new session, so one signal to its process group reaches children that have been orphaned. A
  * watchdog shell sends that signal when its standard input, a pipe from this JVM, reaches end of file. Without
  * {@code setsid} (macOS), the watchdog signals the process alone and {@link #close} signals its descendants.
+ *
+ * <p>The watchdog starts first. This JVM may be killed before it has sent the pid, so on Linux the process also writes
+ * its pid to that pipe, and does not run the command if the watchdog has already exited.
  */
 public final class ProcessTree implements AutoCloseable {
     private static final String SESSION_SCRIPT = "command -v setsid >/dev/null && exec setsid \"$@\"; exec \"$@\"";
+    private static final String REGISTRATION_SCRIPT = """
+            { echo $$ >"/proc/$0/fd/0" || kill -0 "$0"; } 2>/dev/null && exec "$@"
+            """;
     private static final String WATCHDOG_SCRIPT = """
             trap '' INT TERM HUP
-            while read -r signal; do kill -s "$signal" -- "-$0" || kill -s "$signal" "$0"; done
-            kill -s KILL -- "-$0" || command -v setsid || kill -s KILL "$0"
+            read -r pid || exit
+            while read -r line; do [ "$line" != TERM ] || kill -s TERM -- "-$pid" || kill -s TERM "$pid"; done
+            kill -s KILL -- "-$pid" || command -v setsid || kill -s KILL "$pid"
             """;
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -32,17 +39,20 @@ public final class ProcessTree implements AutoCloseable {
     }
 
     public static ProcessTree start(ProcessBuilder builder) throws IOException {
+        Process watchdog = new ProcessBuilder("sh", "-c", WATCHDOG_SCRIPT)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
         List<String> command = new ArrayList<>(List.of("sh", "-c", SESSION_SCRIPT, "sh"));
+        command.addAll(List.of("sh", "-c", REGISTRATION_SCRIPT, Long.toString(watchdog.pid())));
         command.addAll(builder.command());
-        Process process = builder.command(command).start();
         try {
-            Process watchdog = new ProcessBuilder("sh", "-c", WATCHDOG_SCRIPT, Long.toString(process.pid()))
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start();
+            Process process = builder.command(command).start();
+            watchdog.getOutputStream().write((process.pid() + "\n").getBytes(StandardCharsets.US_ASCII));
+            watchdog.getOutputStream().flush();
             return new ProcessTree(process, watchdog);
         } catch (IOException e) {
-            process.destroyForcibly();
+            watchdog.destroyForcibly();
             throw e;
         }
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,21 +105,22 @@ class ExternalTargetIT {
 
     @Test
     void killingTheJvmEndsEveryDescendant() throws IOException {
-        Process jvm = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx64m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        ExternalTargetIT.class.getName(),
-                        START_ORPHAN + "sleep 600")
-                .directory(directory.toFile())
-                .start();
+        Process jvm = startJvm(START_ORPHAN + "sleep 600");
         String pid;
         try {
             pid = awaitOrphan();
         } finally {
             jvm.destroyForcibly();
         }
+        await().until(() -> !isRunning(pid));
+    }
+
+    /** The command's first action kills the JVM, which may not yet have returned from starting it. */
+    @RepeatedTest(5)
+    void killingTheJvmWhileItStartsTheCommandEndsTheCommand() throws IOException, InterruptedException {
+        startJvm("echo $$ > pid; kill -9 $PPID; exec sleep 30").waitFor();
+
+        String pid = Files.readString(directory.resolve("pid")).strip();
         await().until(() -> !isRunning(pid));
     }
 
@@ -138,12 +140,30 @@ class ExternalTargetIT {
         }
     }
 
-    /** The JVM of {@link #killingTheJvmEndsEveryDescendant}. */
+    /** The JVM of {@link #startJvm}. */
     public static void main(String[] arguments) throws TargetException {
         TargetSpec.Command.of(arguments[0], LONG_TIMEOUT)
                 .createFactory()
                 .openTarget()
                 .run(NO_FAULTS);
+    }
+
+    /** The JVM shares one processor with its command, so that the command often runs before the JVM continues. */
+    private Process startJvm(String command) throws IOException {
+        String firstProcessor =
+                Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
+        return new ProcessBuilder(
+                        "taskset",
+                        "-c",
+                        firstProcessor,
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx64m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ExternalTargetIT.class.getName(),
+                        command)
+                .directory(directory.toFile())
+                .start();
     }
 
     private Target openTarget(String command, Duration timeout) {
