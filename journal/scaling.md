@@ -37,21 +37,82 @@ Not tried: warming the solver while a worker waits for an experiment, and more j
 
 ## Capacity
 
-In the whole-run search with no delay, an experiment cost a worker 6 to 15 ms, and workers were 81 to 98% busy at 21,300 results a second.
-Two later runs of one commit, on different machines, gave 14,300 and 25,400. In the slow one an acknowledgement took 175 ms in the median,
-and a sampled worker was 67% busy. The search keeps 4,096 tasks open, so the rate is at most 4,096 divided by the time from a task's
-opening to its commit. We suspect that leader's machine, but did not isolate the cause.
-The first 20 s of a run, and of a new leader, reach about half the rate while the JVM compiles.
+The first three runs on 200 machines gave 21,300, 14,300 and 25,400 results a second. We suspected the search's window of 4,096 open
+tasks, since the rate is at most that divided by the time from a task's opening to its commit. That was wrong: the window only set the
+latency. To study the leader without 200 machines we made the case `leader-capacity`: 200 worker processes on 6 machines, whose
+experiments are 3 ms sleeps. One run of 40 s for each row, on the same three coordinators of 4 cores; the leader's machine lost up to
+13% of its time to other tenants. Rows 1 to 6 searched size 3 of one seed, and the rest size 2 of 20 seeds, which is closer to `capacity`.
 
-A profile of the leader had half its samples in gRPC's I/O threads, at about 4,500 reports and as many polls a second. `Role.fromCertificate`
-runs for every call and was 6% of the samples; caching it for each connection has not been done.
+| | variant | results/s | p50 / p99 acknowledgement, ms |
+| --- | --- | --- | --- |
+| 1 | As it was | 15,600 | 151 / 410 |
+| 2 | Huge pages and less inlining, alone | 16,000 | 177 / 452 |
+| 3 | A window of 12,800, batches of 300 ms, reports every 80 ms | 18,900 | 442 / 1,140 |
+| 4 | A window of 25,600, batches of 400 ms, reports every 100 ms; under a profiler | 8,100 | 1,648 / 3,150 |
+| 5 | A window of 12,800, batches of 400 ms, reports every 120 ms, the options of row 2 | 22,700 | 382 / 698 |
+| 6 | Row 5, with 2 entries in flight and no lease while a command has waited 80 ms | 23,000 | 200 / 379 |
+| 7 | Row 6 on the second workload, under a profiler | 18,400 | 229 / 446 |
+| 8 | **Whole batches, the commit window, replies serialized outside the lock, huge pages** | 29,300; 32,800 | 54 / 258 |
+| 9 | Row 8 without huge pages | 22,600 | 65 / 329 |
 
-With 200 ms experiments, 984 workers gave 4.8 times the results of 200, and no election.
+The three changes of row 8 were not measured apart. What the profiles showed:
+
+- **A call costs about 450 µs** of the leader's machine, half in gRPC and half in the virtual network. The earlier runs made 9,000 a
+  second, which is all 4 cores. Each commit opened a few tasks, and the dispatcher dealt them out one to a worker.
+- **The rest is one lock.** Applying a result takes 17 to 27 µs, with a flat profile, and scheduling it took 13 µs, mostly to
+  serialize replies.
+- **A larger window alone makes things worse.** Once the workers are faster than the log, every open task ends up waiting for its
+  commit. A plain gate on the delay (row 6) reacts 400 ms late, when the batches are already leased. `CommitWindow` instead limits
+  the tasks that are leased or uncommitted, and moves that limit by at most 5% in a tick.
+- **The slow start is the compiler.** It used 1.2 of the leader's cores half a minute into a run. We did not build a warm-up.
+- Each snapshot's sync shows as a spike of 150 to 270 ms. Syncing it in pieces was not tried.
+
+## Slow workers
+
+Simulated, with 200 workers, playback-small.yaml at k=2, experiments of 36 s and jobs of 3 s. It takes 198 s with no slow worker.
+
+| one worker | extra time before | after |
+| --- | --- | --- |
+| runs jobs 10 times slower (5 choices of the worker) | 108 to 135 s | 0 s; up to 5 s if its first slow job is on the critical path |
+| runs jobs 2 times slower (3 choices; 2 after) | 12 to 15 s | 0 or 15 s |
+| runs experiments 2 times slower | 36 s | 36 s |
+| runs experiments 10 times slower, or hangs | 55 s | 37 s |
+| stops 35 s into an experiment | 38 s | 37 s |
+
+The first row was our own doing. Jobs went to the worker with the most job time, which is the slowest one, and its jobs raised the
+maximum from which a job counted as overdue. Now only a task's first result is sampled, a job is copied after 1.5 times the mean, and a
+worker that loses to its copy is served last. A worker that is only twice as slow beats its copy, and is not noticed.
+
+An experiment that is lost costs one experiment, once. Less is not possible without running each one twice from the start, which
+would halve the fleet: the next round needs that result, so overlapping the rounds would only move the wait.
+
+## Collector pauses and memory
+
+One worker on one core for 240 s on the mesh of 1,000 services, and two workers on one core on playback.yaml at k=3; one run each,
+heap limit 2 GiB, on a busy machine, before the solver's caches were made smaller.
+
+| collector | large mesh: pauses in all / longest | playback.yaml: peak resident size | pauses in all / longest |
+| --- | --- | --- | --- |
+| Serial, default sizes | 12 s / 0.7 s | 1,851 and 2,087 MiB | 24 s / 2.4 s |
+| **Serial, 64 MiB young generation** | not run | 509 and 546 MiB | 48 s / 2.2 s |
+| G1; on playback.yaml with 64 MiB young and `GCTimeRatio=1` | 27 s / 0.3 s | 979 and 1,105 MiB | 32 s / 0.3 s |
+| Shenandoah | 0 s; resident size 2,317 MiB | not run | |
+
+No collector gave both short pauses and a small process, and we did not reproduce the 5.9 s pause that was once seen. So the serial
+collector stays, and the protocol tolerates it: a worker may be silent for half the age of its job, up to the eviction timeout.
+Reading that code showed a worse fault: a worker that was evicted during a pause counted as killed by its job even if it came back,
+and ten of those ended the campaign.
+
+The first row is what `ldfi worker` got on a machine of its own, so the launcher now uses the options of `cluster up`. A fixed limit
+would refuse large meshes, so the limit is an option, `--memory-mib`. A worker needs about 200 MiB outside its heap.
+
+## The embedded log is not compacted
+
+It holds one campaign, and a search is rebuilt by replaying its results, so a snapshot would be nearly as large and as slow to read.
+The log had 12 MB after 900 experiments on playback.yaml, and 91 MB after 300,000 whole-run experiments, whose `experiments.jsonl`
+has 94 MB. Opening them and writing the reports again took 4 and 15 s on 4 busy cores.
 
 ## What remains
 
-- On a generated mesh of 1,000 services, k=3 had not completed size 1 after 4 minutes, and workers often went silent for over 2 s. The
-  one that we examined had spent 5.9 s in the serial collector. A silent worker loses its job. Another collector was not tried.
-- k=4 used 1,892 s of solver time, which is 9 s for each worker, but took 321 s: its jobs are few and follow one another.
 - The socket mesh needs hundreds of sequential round trips for each experiment. 168 workers on 16 one-core hosts were no faster than 8
   workers with 3 slots on 8 hosts.
