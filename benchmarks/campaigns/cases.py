@@ -35,7 +35,8 @@ class Case:
     concurrency: int = 1
     # The options of a campaign on playback.yaml that is submitted first, and outlasts the timed ones.
     background_options: str | None = None
-    measures_retained_heap: bool = False
+    # The live heap of the nodes is measured after each of these numbers of campaigns.
+    heap_sample_counts: tuple[int, ...] = ()
 
 
 MAIN = Case("--experiment-delay 36s", 1200)
@@ -50,6 +51,15 @@ SCALING = Case(
     history_stride=20,
 )
 
+RETAINED_HEAP = Case(
+    "--max-faults 2",
+    120,
+    "playback-small",
+    worker_count=4,
+    campaign_count=100,
+    concurrency=3,
+    heap_sample_counts=(10, 100),
+)
 SEEDS = "--seed " + ",".join(str(seed) for seed in range(1, 21))
 
 CASES = {
@@ -64,7 +74,8 @@ CASES = {
     # Like "capacity" for the coordinators, but with experiments so cheap that a few machines can run all the workers.
     "leader-capacity": replace(SCALING, options=f"--search whole-run --max-faults 2 --experiment-delay 3ms {SEEDS}"),
     "scaling-200": SCALING,
-    "scaling-1000": replace(SCALING, worker_count=1000),
+    # On a few machines, 1,000 JVMs spend the first minute interpreting.
+    "scaling-1000": replace(SCALING, worker_count=1000, max_duration_s=100, window_s=(80, 100)),
     "fair-share-alone": FAIR_SHARE_ALONE,
     "fair-share": replace(
         FAIR_SHARE_ALONE,
@@ -73,15 +84,8 @@ CASES = {
         concurrency=19,
         background_options="--search whole-run --experiment-delay 2s",
     ),
-    "retained-heap": Case(
-        "--max-faults 2",
-        120,
-        "playback-small",
-        worker_count=4,
-        campaign_count=100,
-        concurrency=3,
-        measures_retained_heap=True,
-    ),
+    "retained-heap": RETAINED_HEAP,
+    "retained-heap-400": replace(RETAINED_HEAP, campaign_count=400, heap_sample_counts=(100, 200, 300, 400)),
     "large-k3": Case("", 900, LARGE_MESH),
     "embedded": Case("", 300, worker_count=0),
     "embedded-large-k2": Case("--max-faults 2", 240, LARGE_MESH, worker_count=0),

@@ -17,7 +17,6 @@ from nodes import STALLED_WORKER_STRIDE, LocalNodes
 READY_TIMEOUT_S = 180
 EXPORT_TIMEOUT_S = 180
 BACKGROUND_LEAD_TIME_S = 20
-WARM_UP_CAMPAIGN_COUNT = 10
 
 
 @dataclass(frozen=True)
@@ -47,18 +46,15 @@ class Client:
         return live_count
 
     def run_campaigns(self, nodes: LocalNodes | None) -> dict[str, Any]:
-        indexes = range(self.case.campaign_count)
-        batches = [indexes]
-        if self.case.measures_retained_heap:
-            batches = [indexes[:WARM_UP_CAMPAIGN_COUNT], indexes[WARM_UP_CAMPAIGN_COUNT:]]
-        figures: dict[str, Any] = {"campaigns": []}
+        campaigns: list[dict[str, Any]] = []
+        figures: dict[str, Any] = {"campaigns": campaigns}
         with ThreadPoolExecutor(self.case.concurrency) as pool:
-            for batch in batches:
-                figures["campaigns"] += pool.map(self._run_campaign, batch)
-                if nodes and self.case.measures_retained_heap:
+            for count in self.case.heap_sample_counts or (self.case.campaign_count,):
+                campaigns += pool.map(self._run_campaign, range(len(campaigns), count))
+                if nodes and self.case.heap_sample_counts:
                     for role, group in nodes.list_by_role().items():
                         heap_mib = max(node.measure_live_heap_mib() for node in group)
-                        figures[f"{role}_heap_mib_after_{batch.stop}"] = round(heap_mib, 1)
+                        figures[f"{role}_heap_mib_after_{count}"] = round(heap_mib, 1)
         return figures
 
     def read_results(self, campaigns: list[dict[str, Any]]) -> None:
