@@ -1,5 +1,6 @@
 package org.ldfi.lineage.graph;
 
+import org.ldfi.model.LimitExceededException;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -20,6 +21,9 @@ final class TraceReducer {
             .thenComparingInt(TraceNode::getStage)
             .thenComparing(span -> !(span.getKind() instanceof SpanKind.CounterTest
                     || span.getKind() instanceof SpanKind.AttributeTest));
+
+    /** The bounds of a join take time and memory that grow with the square of its size. */
+    private static final int MAX_STAGE_SIZE = 2000;
 
     private static final Action.Stage NO_CHILDREN = new Action.Stage(0, List.of(), null);
 
@@ -74,6 +78,10 @@ final class TraceReducer {
                     index < children.size() && children.get(index).getStage() == number;
                     index++) {
                 specs.add(describeChild(children.get(index), stageStartMs));
+            }
+            if (specs.size() > MAX_STAGE_SIZE) {
+                throw new LimitExceededException("span '" + span.getName() + "' starts " + specs.size()
+                        + " children in one stage; the guarded search's limit is " + MAX_STAGE_SIZE);
             }
             Action.Stage stage = new Action.Stage(number, specs, null);
             // The last stage of a tombstone may have further children, whose offsets lie past the death.

@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -46,6 +47,9 @@ final class BranchAndBound {
     private final int[] ordinals;
     private final int[] claimedCounts;
     private int depth;
+
+    /** The one counter that the last finished node had to track, if any. */
+    private @Nullable Counter decisiveCounter;
 
     private BranchAndBound(Workspace workspace, Goal goal, Job job) {
         this.workspace = workspace;
@@ -112,8 +116,9 @@ final class BranchAndBound {
     }
 
     private boolean clearAlarms(BitSet classes, int budget, List<Counter> tracked) {
-        // The work depends on the caches, so it may guide only those branches that no other job has to count alike.
-        boolean mayWiden = budget == 1 && depth >= parts.size();
+        // What earlier branches have cost or shown may guide only the branches that no other job has to count alike.
+        boolean isUndivided = depth >= parts.size();
+        boolean mayWiden = budget == 1 && isUndivided;
         long alarmWork = 0;
         boolean isFirstAlarm = true;
         while (!goal.isSatisfied()) {
@@ -123,6 +128,7 @@ final class BranchAndBound {
             alarmWork += mayWiden && !isFirstAlarm ? workspace.getWorkCount() - workBefore : 0;
             isFirstAlarm = alarm != null && alarm.getCost() == 0;
             if (alarm == null) {
+                decisiveCounter = tracked.size() == 1 ? tracked.get(0) : null;
                 break;
             } else if (alarm.getCost() > 0) {
                 // Shared faults come first: there are few, and the bounds are nearly exact once they are decided.
@@ -132,6 +138,11 @@ final class BranchAndBound {
                         : chooseDrops(alarm, classes, spareCount);
                 if (!visitBranches(faults, classes, budget)) {
                     return false;
+                }
+                // The next branches probably need the same counter, and tracking it here may rule them all out.
+                if (decisiveCounter != null && isUndivided && scenario.getTrackedCount() == 0) {
+                    scenario.setTracked(decisiveCounter, true);
+                    tracked.add(decisiveCounter);
                 }
                 continue;
             }

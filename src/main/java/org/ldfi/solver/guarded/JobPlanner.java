@@ -68,7 +68,7 @@ final class JobPlanner {
 
     JobBatch openBatch(JobKind kind, int size, boolean isFinal) {
         boolean isByRule = kind == JobKind.GATHER || kind == JobKind.PROVE;
-        int partCount = kind == JobKind.GATHER || (kind != JobKind.ENUMERATE && size > 1) ? countRuleParts() : 1;
+        int partCount = kind == JobKind.ENUMERATE || (kind == JobKind.PROVE && size <= 1) ? 1 : countRuleParts();
         Job.Builder template = Job.newBuilder()
                 .setKind(kind)
                 .setSize(size)

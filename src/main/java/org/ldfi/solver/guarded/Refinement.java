@@ -44,7 +44,8 @@ final class Refinement {
                 assumptions.stream().filter(assumption -> assumption.result() && !facts.contains(assumption));
         Stream<TestResult> remaining =
                 classes.cardinality() > 1 ? Stream.empty() : Stream.concat(assumptions.stream(), facts.stream());
-        return Stream.of(contradicted, unsupported, remaining)
+        // A witness assumes a true test only if it needs one, but it assumes every other test to be false.
+        return Stream.of(unsupported, contradicted, remaining)
                 .flatMap(Function.identity())
                 .map(TestResult::test)
                 .filter(Child.CounterTest.class::isInstance)
