@@ -1,6 +1,5 @@
 package org.ldfi.lineage.graph;
 
-import org.ldfi.model.LimitExceededException;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.lineage.graph.proto.Fragment;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
 

@@ -1,6 +1,5 @@
 package org.ldfi.solver.guarded;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
