@@ -31,7 +31,7 @@ thread time for each span: the median of 35 turns (the best turn). Each row incl
 | Run: one object for equal names and for empty tables. Check: depth first. Reduce: lookups in batches of 128 | 401 (168) | 194 (74) | 558 (236) |
 | Not kept: number the spans first, then copy them in a loop whose misses overlap | 399 (180) | 195 (81) | 537 (237) |
 
-The first change does not touch the run, so 13% is noise here, and the emulator's gain is not shown. The stages remain three to five
+The first change does not touch the run, so 13% is noise here, and the emulator's gain is not shown. The stages remain three to seven
 times above their floors.
 
 The deep comparison followed six pointers from the table to each name. The coordinator has always compared actions by key, so the
