@@ -89,4 +89,5 @@ CASES = {
     "large-k3": Case("", 900, LARGE_MESH),
     "embedded": Case("", 300, worker_count=0),
     "embedded-large-k2": Case("--max-faults 2", 240, LARGE_MESH, worker_count=0),
+    "embedded-large-k3": Case("", 600, LARGE_MESH, worker_count=0),
 }
