@@ -33,7 +33,7 @@ final class DeathHistory {
         long nextMs = Long.MAX_VALUE;
         for (int variable : deadVariables) {
             long timeMs = deathTimesMs.get(variable);
-            nextMs = timeMs >= startMs && Bits.get(rule.variables, variable) ? Math.min(nextMs, timeMs) : nextMs;
+            nextMs = timeMs >= startMs && rule.hasVariable(variable) ? Math.min(nextMs, timeMs) : nextMs;
         }
         return nextMs;
     }
@@ -43,7 +43,7 @@ final class DeathHistory {
         long hash = 0;
         for (int variable : deadVariables) {
             long timeMs = deathTimesMs.get(variable);
-            if (timeMs < endMs && Bits.get(rule.variables, variable)) {
+            if (timeMs < endMs && rule.hasVariable(variable)) {
                 hash += Keys.combine(Keys.combine(Math.max(-1, timeMs - startMs), variable), -1);
             }
         }

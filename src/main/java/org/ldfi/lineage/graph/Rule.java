@@ -58,6 +58,11 @@ public final class Rule {
                 .toList();
     }
 
+    /** Returns whether {@code variable} occurs in this rule or below it. */
+    public boolean hasVariable(int variable) {
+        return Bits.get(variables, variable);
+    }
+
     public boolean isOpaque() {
         return initialState != null && initialState.action instanceof Action.SelectByContext;
     }

@@ -33,6 +33,7 @@ final class BranchAndBound {
 
     private static final int MAX_UNRANKED_FAULTS = 8;
     private static final int WORK_PER_DERIVATION = 100;
+    private static final int DERIVATIONS_PER_DEATH = 20;
     /** The cost of tracking a second counter, in sets times spans, and the factor for each further one. */
     private static final double SECOND_COUNTER_COST = 2e5;
 
@@ -134,7 +135,7 @@ final class BranchAndBound {
                 // Shared faults come first: there are few, and the bounds are nearly exact once they are decided.
                 long spareCount = alarmWork / ((long) WORK_PER_DERIVATION * classes.cardinality());
                 IntList faults = alarm.getSharedCount() > 0
-                        ? chooseSharedFaults(alarm)
+                        ? chooseSharedFaults(alarm, spareCount)
                         : chooseDrops(alarm, classes, spareCount);
                 if (!visitBranches(faults, classes, budget)) {
                     return false;
@@ -176,15 +177,21 @@ final class BranchAndBound {
         return workspace.listReachedFaults(workspace.deriveRun(classes.nextSetBit(0)), top);
     }
 
-    /** Excluding the faults that the witness names first often silences the alarm before all of its faults are tried. */
-    private IntList chooseSharedFaults(Bound alarm) {
+    /**
+     * Excluding the faults that the witness names first often silences the alarm before all of its faults are tried.
+     * Once the alarms have cost as much as {@code spareCount} derivations, up to that many deaths are tried together.
+     */
+    private IntList chooseSharedFaults(Bound alarm, long spareCount) {
         IntList faults = IntList.of(Bits.listIndexes(alarm.getSharedFaults()));
         if (faults.size() <= MAX_UNRANKED_FAULTS) {
             return faults;
         }
         IntList named = resolveChoices(alarm).sharedFaults();
         named.removeIf((int fault) -> !Bits.get(alarm.getSharedFaults(), fault));
-        return named.isEmpty() ? faults : named;
+        IntList deaths = IntArrayList.toList(faults.intStream()
+                .filter(variable -> workspace.graph.findDeathCounter(variable) != null)
+                .limit(spareCount / DERIVATIONS_PER_DEATH));
+        return named.isEmpty() ? faults : Route.unionFaults(named, deaths);
     }
 
     /**
@@ -227,6 +234,14 @@ final class BranchAndBound {
                     workspace.deaths.countMissingFaults() < budget
                             ? workspace.listReachedFaults(run, workspace.sites.getRoot())
                             : ReachedFaults.listDeaths(scenario, run, workspace.deaths.getRequired()));
+        }
+        boolean lacksOnlyDeath = budget == 1 && workspace.deaths.countMissingFaults() == 1 && scenario.getMidRunCrashCount() == 0;
+        if (workspace.usesBounds && lacksOnlyDeath && reached.size() > DERIVATIONS_PER_DEATH) {
+            // A busy instance has so many deaths that the bounds are worth a try.
+            workspace.selectClasses(classes);
+            if (goal.findAlarm(budget) == null) {
+                return true;
+            }
         }
         return visitBranches(new IntArrayList(reached), classes, budget);
     }

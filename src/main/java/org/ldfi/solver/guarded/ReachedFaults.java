@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import org.ldfi.lineage.graph.Rule;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -54,7 +55,9 @@ final class ReachedFaults {
                     && listsDeaths) {
                 addFault(sites.getChild(site, internal.stepNameId).getFault(Site.CRASH_AT_START));
             }
-            collectFaults(step.run(), site, isBelowTop, listsDeaths);
+            if (listsDeaths || !(step.child() instanceof Child.Internal internal) || callsVictim(internal.rule)) {
+                collectFaults(step.run(), site, isBelowTop, listsDeaths);
+            }
         }
     }
 
@@ -80,6 +83,10 @@ final class ReachedFaults {
         if (isBelowTop || site.contains(top)) {
             collectFaults(run, site, isBelowTop, listsDeaths);
         }
+    }
+
+    private boolean callsVictim(Rule rule) {
+        return victims == null || victims.stream().anyMatch(deaths -> rule.hasVariable(deaths.variable));
     }
 
     private void addFault(int fault) {
