@@ -26,28 +26,19 @@ import org.ldfi.solver.guarded.proto.Part;
  *
  * <p>While the bounds raise an alarm, the search picks a fault from the alarm, searches the sets that hold it, and
  * excludes it. Any choice is sound, because a node is left only when the bounds show that nothing remains, or when
- * every fault that its run reaches has been tried.
+ * every fault that its run reaches has been tried. The death of an instance is a branch too: see {@link DeathAssumptions}.
  */
 final class BranchAndBound {
-    private static final int MIN_BRANCHES_TO_SPLIT = 6;
-
-    private static final int MAX_UNRANKED_FAULTS = 8;
-    private static final int WORK_PER_DERIVATION = 100;
-    private static final int DERIVATIONS_PER_DEATH = 20;
-    /** The cost of tracking a second counter, in sets times spans, and the factor for each further one. */
-    private static final double SECOND_COUNTER_COST = 2e5;
-
-    private static final double FURTHER_COUNTER_FACTOR = 10;
+    private static final int MAX_DEATHS_WITHOUT_BOUNDS = 20;
 
     private final Workspace workspace;
     private final Scenario scenario;
     private final Goal goal;
-    private final List<Part> parts;
+    private final BranchChooser chooser;
+ private final BranchCounter branches;
     private final long workLimit;
     private final IntArrayList excluded = new IntArrayList();
-    private final int[] ordinals;
-    private final int[] claimedCounts;
-    private int depth;
+    
 
     /** The one counter that the last finished node had to track, if any. */
     private @Nullable Counter decisiveCounter;
@@ -56,10 +47,8 @@ final class BranchAndBound {
         this.workspace = workspace;
         this.scenario = workspace.scenario;
         this.goal = goal;
-        parts = job.getBranchesList();
-        // An assumed death and the fault that causes it are two branches.
-        ordinals = new int[2 * job.getSize() + 2];
-        claimedCounts = new int[2 * job.getSize() + 1];
+        chooser = new BranchChooser(workspace);
+ branches = new BranchCounter(job);
         workLimit = workspace.usesBounds ? workspace.getWorkCount() + job.getWorkLimit() : Long.MAX_VALUE;
     }
 
@@ -73,13 +62,13 @@ final class BranchAndBound {
         workspace.scenario.replaceInjected(IntList.of());
         boolean finished = search.visitSet(classes, job.getSize());
         if (!finished) {
-            workspace.splitDepth = search.chooseSplitDepth();
+            workspace.splitDepth = search.branches.chooseSplitDepth();
         }
         return finished;
     }
 
     private boolean visitSet(BitSet classes, int budget) {
-        boolean isOwned = parts.stream().skip(depth).allMatch(part -> part.getIndex() == 0);
+        boolean isOwned = branches.ownsNode();
         BitSet passing = new BitSet();
         for (int classIndex = classes.nextSetBit(0); classIndex >= 0; classIndex = classes.nextSetBit(classIndex + 1)) {
             Derivation run = workspace.deriveRun(classIndex);
@@ -118,7 +107,7 @@ final class BranchAndBound {
 
     private boolean clearAlarms(BitSet classes, int budget, List<Counter> tracked) {
         // What earlier branches have cost or shown may guide only the branches that no other job has to count alike.
-        boolean isUndivided = depth >= parts.size();
+        boolean isUndivided = branches.isUndivided();
         boolean mayWiden = budget == 1 && isUndivided;
         long alarmWork = 0;
         boolean isFirstAlarm = true;
@@ -132,12 +121,7 @@ final class BranchAndBound {
                 decisiveCounter = tracked.size() == 1 ? tracked.get(0) : null;
                 break;
             } else if (alarm.getCost() > 0) {
-                // Shared faults come first: there are few, and the bounds are nearly exact once they are decided.
-                long spareCount = alarmWork / ((long) WORK_PER_DERIVATION * classes.cardinality());
-                IntList faults = alarm.getSharedCount() > 0
-                        ? chooseSharedFaults(alarm, spareCount)
-                        : chooseDrops(alarm, classes, spareCount);
-                if (!visitBranches(faults, classes, budget)) {
+                if (!visitBranches(chooser.chooseBranches(alarm, classes, alarmWork), classes, budget)) {
                     return false;
                 }
                 // The next branches probably need the same counter, and tracking it here may rule them all out.
@@ -149,8 +133,8 @@ final class BranchAndBound {
             }
             // The injected set passes, so the bounds are too coarse.
             Refinement refinement =
-                    new Refinement(workspace, classes, resolveChoices(alarm).assumptions());
-            Counter counter = isTrackingCheaper(classes, budget) ? refinement.chooseCounter() : null;
+                    new Refinement(workspace, classes, workspace.resolveChoices(alarm).assumptions());
+            Counter counter = refinement.isTrackingCheaper(budget) ? refinement.chooseCounter() : null;
             if (counter != null) {
                 scenario.setTracked(counter, true);
                 tracked.add(counter);
@@ -161,68 +145,6 @@ final class BranchAndBound {
             }
         }
         return true;
-    }
-
-    /** Compares one more tracked counter with deriving every superset. */
-    private boolean isTrackingCheaper(BitSet classes, int budget) {
-        if (scenario.getTrackedCount() == 0) {
-            return true;
-        }
-        Derivation run = workspace.deriveRun(classes.nextSetBit(0));
-        return SECOND_COUNTER_COST * Math.pow(FURTHER_COUNTER_FACTOR, scenario.getTrackedCount() - 1.0)
-                < workspace.estimateSetCount(budget) * run.spanCount;
-    }
-
-    private IntList listReachedFaults(BitSet classes, Site top) {
-        return workspace.listReachedFaults(workspace.deriveRun(classes.nextSetBit(0)), top);
-    }
-
-    /**
-     * Excluding the faults that the witness names first often silences the alarm before all of its faults are tried.
-     * Once the alarms have cost as much as {@code spareCount} derivations, up to that many deaths are tried together.
-     */
-    private IntList chooseSharedFaults(Bound alarm, long spareCount) {
-        IntList faults = IntList.of(Bits.listIndexes(alarm.getSharedFaults()));
-        if (faults.size() <= MAX_UNRANKED_FAULTS) {
-            return faults;
-        }
-        IntList named = resolveChoices(alarm).sharedFaults();
-        named.removeIf((int fault) -> !Bits.get(alarm.getSharedFaults(), fault));
-        IntList deaths = IntArrayList.toList(faults.intStream()
-                .filter(variable -> workspace.graph.findDeathCounter(variable) != null)
-                .limit(spareCount / DERIVATIONS_PER_DEATH));
-        return named.isEmpty() ? faults : Route.unionFaults(named, deaths);
-    }
-
-    /**
-     * Returns the drops of the alarm's first site. If the alarms for the last fault have already cost as much as
-     * {@code spareCount} derivations, it adds that many faults from around the site, which spares further alarms.
-     */
-    private IntList chooseDrops(Bound alarm, BitSet classes, long spareCount) {
-        IntList named = resolveChoices(alarm).drops();
-        int first = named.intStream()
-                .filter(drop -> !SiteTree.isMidRunCrash(drop))
-                .findFirst()
-                .orElse(named.getInt(0));
-        Site site = workspace.sites.getSite(first);
-        IntList drops = SiteTree.isMidRunCrash(first)
-                ? IntArrayList.of(first)
-                : IntArrayList.of(site.getFault(Site.RESPONSE), site.getFault(Site.REQUEST));
-        drops.removeIf((int drop) -> !scenario.isUndecided(drop));
-        IntList nearby = IntList.of();
-        while (site != workspace.sites.getRoot() && nearby.size() < spareCount / 4) {
-            site = site.getParent();
-            IntList reached = listReachedFaults(classes, site);
-            if (reached.size() > spareCount) {
-                break;
-            }
-            nearby = reached;
-        }
-        return Route.unionFaults(drops, nearby);
-    }
-
-    private Choices resolveChoices(Bound alarm) {
-        return Choices.resolve(alarm.getWitness(), workspace.sites.getRoot(), workspace.sites, false);
     }
 
     /** A superset whose run differs from the injected set's holds a fault that this run reaches. */
@@ -236,7 +158,7 @@ final class BranchAndBound {
                             : ReachedFaults.listDeaths(scenario, run, workspace.deaths.getRequired()));
         }
         boolean lacksOnlyDeath = budget == 1 && workspace.deaths.countMissingFaults() == 1 && scenario.getMidRunCrashCount() == 0;
-        if (workspace.usesBounds && lacksOnlyDeath && reached.size() > DERIVATIONS_PER_DEATH) {
+        if (workspace.usesBounds && lacksOnlyDeath && reached.size() > MAX_DEATHS_WITHOUT_BOUNDS) {
             // A busy instance has so many deaths that the bounds are worth a try.
             workspace.selectClasses(classes);
             if (goal.findAlarm(budget) == null) {
@@ -250,14 +172,12 @@ final class BranchAndBound {
         for (int index = 0; index < faults.size() && !goal.isSatisfied(); index++) {
             int fault = faults.getInt(index);
             boolean finished = workspace.getWorkCount() <= workLimit;
-            if (finished && isAffordable(fault, budget) && claimBranch()) {
-                depth++;
+            if (finished && isAffordable(fault, budget) && branches.enterBranch()) {
                 finished = visitBranch(fault, classes, budget);
-                depth--;
+                branches.leaveBranch();
             }
             if (!finished) {
-                claimedCounts[depth] += (faults.size() - index - 1)
-                        / (depth < parts.size() ? parts.get(depth).getCount() : 1);
+                branches.recordUnvisited(faults.size() - index - 1);
                 return false;
             }
             excludeFault(fault);
@@ -290,25 +210,6 @@ final class BranchAndBound {
         tracked.forEach(counter -> scenario.setTracked(counter, false));
         scenario.setInjected(fault, false);
         return finished;
-    }
-
-    /** Counts the next branch, and returns whether it belongs to this job's part. */
-    private boolean claimBranch() {
-        int ordinal = ordinals[depth]++;
-        // Jobs that share this branch skip different ones before it, so the count below starts from a common value.
-        ordinals[depth + 1] = ordinal;
-        boolean isClaimed = depth >= parts.size() || Parts.contains(parts.get(depth), ordinal);
-        claimedCounts[depth] += isClaimed ? 1 : 0;
-        return isClaimed;
-    }
-
-    /** Returns the least depth at which this job has had many branches or has many left, or else its greatest depth. */
-    private int chooseSplitDepth() {
-        int splitDepth = 0;
-        while (claimedCounts[splitDepth] < MIN_BRANCHES_TO_SPLIT && claimedCounts[splitDepth + 1] > 0) {
-            splitDepth++;
-        }
-        return splitDepth;
     }
 
     private void excludeFault(int fault) {

@@ -15,6 +15,11 @@ import org.ldfi.solver.guarded.bounds.TestResult;
 
 /** Chooses how to sharpen the bounds after they raised an alarm for a set that passes. Any choice is sound. */
 final class Refinement {
+    /** The cost of tracking a second counter, in sets times spans, and the factor for each further one. */
+    private static final double SECOND_COUNTER_COST = 2e5;
+
+    private static final double FURTHER_COUNTER_FACTOR = 10;
+
     private final Workspace workspace;
     private final BitSet classes;
     private final List<TestResult> assumptions;
@@ -32,6 +37,14 @@ final class Refinement {
                 facts.add(new TestResult(use.site(), use.child(), use.result()));
             }
         }
+    }
+
+    /** Compares one more tracked counter with deriving every superset. */
+    boolean isTrackingCheaper(int budget) {
+        int trackedCount = workspace.scenario.getTrackedCount();
+        return trackedCount == 0
+                || SECOND_COUNTER_COST * Math.pow(FURTHER_COUNTER_FACTOR, trackedCount - 1.0)
+                        < workspace.estimateSetCount(budget) * workspace.deriveRun(classes.nextSetBit(0)).spanCount;
     }
 
     /** Returns a counter to track, or null if the classes should be split or nothing is left to track. */

@@ -1,5 +1,7 @@
 package org.ldfi.solver.guarded;
 
+import org.ldfi.solver.guarded.bounds.Bound;
+import org.ldfi.solver.guarded.bounds.Choices;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -238,6 +240,11 @@ final class Workspace {
             setCount *= Math.max(1.0, (double) faultCount / size);
         }
         return setCount;
+    }
+
+    /** Returns the choices of an alarm's witness. */
+    Choices resolveChoices(Bound alarm) {
+        return Choices.resolve(alarm.getWitness(), sites.getRoot(), sites, false);
     }
 
     long getWorkCount() {
