@@ -41,17 +41,54 @@ record Mutation(String name, String className, String original, String replaceme
                     DERIVER,
                     "deathTimeMs < startMs + latencyMs",
                     "deathTimeMs <= startMs + latencyMs"),
-            new Mutation("extended: a cached derivation ignores later deaths", DERIVER, "return startMs + run.extentMs < nextDeathMs &&", "return"),
+            new Mutation(
+                    "extended: a cached derivation ignores later deaths",
+                    DERIVER,
+                    "return startMs + run.extentMs < nextDeathMs &&",
+                    "return"),
             new Mutation("extended: an untracked death refuses nothing", DEATH_BOUNDS, "answers.add(death);", ""),
-            new Mutation("extended: an untracked death causes no timeout", DEATH_BOUNDS, "answers.addParallel(ResultTable.CRASHED, run, loss);", ""),
-            new Mutation("extended: a tracked death truncates nothing", DEATH_BOUNDS, "answers.addSequential(ResultTable.CRASHED, alive, run);", ""),
-            new Mutation("extended: a truncated handler makes all its additions", BOUND, "events.makeUncertain()", "events"),
-            new Mutation("extended: a death spares abandoned work", DEATH_BOUNDS, "rpc.handler.rule.abandonsWork && truncated != whole", "false"),
-            new Mutation("extended: no death comes after a timeout", DEATH_BOUNDS, "earlyCount < run.deathCount &&", "earlyCount < 0 &&"),
-            new Mutation("extended: parallel spans cannot share a death", BOUND_SET, "Math.max(first.deathCount, second.deathCount)", "first.deathCount + second.deathCount"),
-            new Mutation("extended: a set belongs to every branch on a death", BRANCHING, "workspace.agreesWithAssumedDeaths()", "true"),
-            new Mutation("a shared value outlasts a change below its rule", "lineage.graph.SharedRuleCache", "entry.revision == rule.revision", "(entry.revision == rule.revision || entry.value instanceof Object[])"),
-            new Mutation("a rule is reached only at the cost of its cheapest route", "solver.guarded.RouteMap", "first.costs().union(second.costs(), size)", "cheaper.costs()"),
+            new Mutation(
+                    "extended: an untracked death causes no timeout",
+                    DEATH_BOUNDS,
+                    "answers.addParallel(ResultTable.CRASHED, run, loss);",
+                    ""),
+            new Mutation(
+                    "extended: a tracked death truncates nothing",
+                    DEATH_BOUNDS,
+                    "answers.addSequential(ResultTable.CRASHED, alive, run);",
+                    ""),
+            new Mutation(
+                    "extended: a truncated handler makes all its additions", BOUND, "events.makeUncertain()", "events"),
+            new Mutation(
+                    "extended: a death spares abandoned work",
+                    DEATH_BOUNDS,
+                    "rpc.handler.rule.abandonsWork && truncated != whole",
+                    "false"),
+            new Mutation(
+                    "extended: no death comes after a timeout",
+                    DEATH_BOUNDS,
+                    "earlyCount < run.deathCount &&",
+                    "earlyCount < 0 &&"),
+            new Mutation(
+                    "extended: parallel spans cannot share a death",
+                    BOUND_SET,
+                    "Math.max(first.deathCount, second.deathCount)",
+                    "first.deathCount + second.deathCount"),
+            new Mutation(
+                    "extended: a set belongs to every branch on a death",
+                    BRANCHING,
+                    "workspace.agreesWithAssumedDeaths()",
+                    "true"),
+            new Mutation(
+                    "a shared value outlasts a change below its rule",
+                    "lineage.graph.SharedRuleCache",
+                    "entry.revision == rule.revision",
+                    "(entry.revision == rule.revision || entry.value instanceof Object[])"),
+            new Mutation(
+                    "a rule is reached only at the cost of its cheapest route",
+                    "solver.guarded.RouteMap",
+                    "first.costs().union(second.costs(), size)",
+                    "cheaper.costs()"),
             new Mutation("extended: a dead instance goes on sending", DEATHS, "step.startMs() <= deathMs", "true"),
             new Mutation(
                     "derivation ignores rpc durations", DERIVER, "run.durationMs + 2 * latencyMs > timeoutMs", "false"),
@@ -70,10 +107,7 @@ record Mutation(String name, String className, String original, String replaceme
                     "lineage.graph.CounterHistory",
                     "times.getLong(test.atLeast - 1) < timeMs",
                     "times.getLong(test.atLeast - 1) <= timeMs"),
-            new Mutation(
-                    "a cached derivation ignores counters",
-                    DERIVER,
-                    "&& history.agreesWith(run, startMs);", ";"),
+            new Mutation("a cached derivation ignores counters", DERIVER, "&& history.agreesWith(run, startMs);", ";"),
             new Mutation(
                     "a hypothesis is guessed instead of run",
                     DERIVER,

@@ -9,16 +9,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Scenario;
-import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.solver.guarded.bounds.Bound;
-import org.ldfi.solver.guarded.bounds.Choices;
 import org.ldfi.solver.guarded.proto.Job;
-import org.ldfi.solver.guarded.proto.Part;
 
 /**
  * Visits every fault set of bounded size that meets a goal and has only passing subsets, each at most once for each
@@ -35,10 +31,9 @@ final class BranchAndBound {
     private final Scenario scenario;
     private final Goal goal;
     private final BranchChooser chooser;
- private final BranchCounter branches;
+    private final BranchCounter branches;
     private final long workLimit;
     private final IntArrayList excluded = new IntArrayList();
-    
 
     /** The one counter that the last finished node had to track, if any. */
     private @Nullable Counter decisiveCounter;
@@ -48,7 +43,7 @@ final class BranchAndBound {
         this.scenario = workspace.scenario;
         this.goal = goal;
         chooser = new BranchChooser(workspace);
- branches = new BranchCounter(job);
+        branches = new BranchCounter(job);
         workLimit = workspace.usesBounds ? workspace.getWorkCount() + job.getWorkLimit() : Long.MAX_VALUE;
     }
 
@@ -132,8 +127,8 @@ final class BranchAndBound {
                 continue;
             }
             // The injected set passes, so the bounds are too coarse.
-            Refinement refinement =
-                    new Refinement(workspace, classes, workspace.resolveChoices(alarm).assumptions());
+            Refinement refinement = new Refinement(
+                    workspace, classes, workspace.resolveChoices(alarm).assumptions());
             Counter counter = refinement.isTrackingCheaper(budget) ? refinement.chooseCounter() : null;
             if (counter != null) {
                 scenario.setTracked(counter, true);
@@ -157,7 +152,8 @@ final class BranchAndBound {
                             ? workspace.listReachedFaults(run, workspace.sites.getRoot())
                             : ReachedFaults.listDeaths(scenario, run, workspace.deaths.getRequired()));
         }
-        boolean lacksOnlyDeath = budget == 1 && workspace.deaths.countMissingFaults() == 1 && scenario.getMidRunCrashCount() == 0;
+        boolean lacksOnlyDeath =
+                budget == 1 && workspace.deaths.countMissingFaults() == 1 && scenario.getMidRunCrashCount() == 0;
         if (workspace.usesBounds && lacksOnlyDeath && reached.size() > MAX_DEATHS_WITHOUT_BOUNDS) {
             // A busy instance has so many deaths that the bounds are worth a try.
             workspace.selectClasses(classes);

@@ -7,6 +7,7 @@ import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.solver.guarded.bounds.Bound;
+
 /** Chooses the faults to branch on for an alarm. Any choice is sound. */
 final class BranchChooser {
     private static final int MAX_UNRANKED_FAULTS = 8;
@@ -27,7 +28,9 @@ final class BranchChooser {
     IntList chooseBranches(Bound alarm, BitSet classes, long alarmWork) {
         long spareCount = alarmWork / ((long) WORK_PER_DERIVATION * classes.cardinality());
         // Shared faults come first: there are few, and the bounds are nearly exact once they are decided.
-        return alarm.getSharedCount() > 0 ? chooseSharedFaults(alarm, spareCount) : chooseDrops(alarm, classes, spareCount);
+        return alarm.getSharedCount() > 0
+                ? chooseSharedFaults(alarm, spareCount)
+                : chooseDrops(alarm, classes, spareCount);
     }
 
     private IntList listReachedFaults(BitSet classes, Site top) {

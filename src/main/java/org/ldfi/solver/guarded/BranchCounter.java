@@ -3,6 +3,7 @@ package org.ldfi.solver.guarded;
 import java.util.List;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.Part;
+
 /** Numbers the branches of a search tree, so that the jobs that divide it each take their own part. */
 final class BranchCounter {
     private static final int MIN_BRANCHES_TO_SPLIT = 6;
@@ -46,7 +47,8 @@ final class BranchCounter {
     }
 
     void recordUnvisited(int branchCount) {
-        claimedCounts[depth] += branchCount / (isUndivided() ? 1 : parts.get(depth).getCount());
+        claimedCounts[depth] +=
+                branchCount / (isUndivided() ? 1 : parts.get(depth).getCount());
     }
 
     /** Returns the least depth at which this job has had many branches or has many left, or else its greatest depth. */

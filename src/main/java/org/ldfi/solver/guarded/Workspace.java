@@ -1,7 +1,5 @@
 package org.ldfi.solver.guarded;
 
-import org.ldfi.solver.guarded.bounds.Bound;
-import org.ldfi.solver.guarded.bounds.Choices;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -22,7 +20,9 @@ import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.model.Fault;
 import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.guarded.bounds.Bound;
 import org.ldfi.solver.guarded.bounds.BoundEvaluator;
+import org.ldfi.solver.guarded.bounds.Choices;
 import org.ldfi.solver.guarded.bounds.TestResult;
 import org.ldfi.solver.guarded.proto.Job;
 

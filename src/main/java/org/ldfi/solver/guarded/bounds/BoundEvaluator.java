@@ -1,27 +1,19 @@
 package org.ldfi.solver.guarded.bounds;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.lineage.graph.Action;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Keys;
-import org.ldfi.lineage.graph.RaceTally;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.RuleCache;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.SharedRuleCache;
 import org.ldfi.lineage.graph.Site;
-import org.ldfi.lineage.graph.State;
-import org.ldfi.model.SpanKind;
 
 /**
  * Computes, bottom-up, bounds that cover every run of a rule under the scenario's injected faults plus at most

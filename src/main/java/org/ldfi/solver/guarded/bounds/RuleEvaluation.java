@@ -16,201 +16,206 @@ import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.State;
 import org.ldfi.model.SpanKind;
-    /** One walk over the states of a rule. */
-    final class RuleEvaluation {
+
+/** One walk over the states of a rule. */
+final class RuleEvaluation {
     private static final Bound[] NONE = {};
     private static final Bound[] START = {Bound.create(0, 0, null)};
 
     private final BoundEvaluator evaluator;
     private final Scenario scenario;
-        private final Rule rule;
-        private final Site site;
-        private final long context;
-        private final int budget;
-        private final @Nullable Counter dying;
-        private final BoundEvaluator.@Nullable Listener listener;
-        private final BoundSet outcomes;
-        private final Bound[][] termsByChild;
-        private final Deque<State> pendingStates = new ArrayDeque<>();
-        private final Deque<Bound[]> pendingPrefixes = new ArrayDeque<>();
+    private final Rule rule;
+    private final Site site;
+    private final long context;
+    private final int budget;
+    private final @Nullable Counter dying;
+    private final BoundEvaluator.@Nullable Listener listener;
+    private final BoundSet outcomes;
+    private final Bound[][] termsByChild;
+    private final Deque<State> pendingStates = new ArrayDeque<>();
+    private final Deque<Bound[]> pendingPrefixes = new ArrayDeque<>();
 
-        RuleEvaluation(
-                BoundEvaluator evaluator, Rule rule, Site site, long context, int budget, @Nullable Counter dying, BoundEvaluator.@Nullable Listener listener) {
-            this.evaluator = evaluator;
- scenario = evaluator.scenario;
- this.rule = rule;
-            this.site = site;
-            this.context = context;
-            this.budget = budget;
-            this.dying = dying;
-            this.listener = listener;
-            outcomes = new BoundSet(budget);
-            termsByChild = new Bound[rule.children.size()][];
-        }
+    RuleEvaluation(
+            BoundEvaluator evaluator,
+            Rule rule,
+            Site site,
+            long context,
+            int budget,
+            @Nullable Counter dying,
+            BoundEvaluator.@Nullable Listener listener) {
+        this.evaluator = evaluator;
+        scenario = evaluator.scenario;
+        this.rule = rule;
+        this.site = site;
+        this.context = context;
+        this.budget = budget;
+        this.dying = dying;
+        this.listener = listener;
+        outcomes = new BoundSet(budget);
+        termsByChild = new Bound[rule.children.size()][];
+    }
 
-        Bound[] evaluate() {
-            enterState(rule.key, rule.initialState, START);
-            while (!pendingStates.isEmpty()) {
-                State state = pendingStates.pop();
-                Bound[] prefix = pendingPrefixes.pop();
-                if (state.action instanceof Action.SelectByContext) {
-                    enterState(Keys.getStateKey(state.key, context), state.getSuccessor(context), prefix);
-                } else if (state.action instanceof Action.Race race) {
-                    visitRace(state, race.kind());
-                } else if (state.isTimed()) {
-                    visitTimedStage(state, prefix);
-                } else {
-                    visitStage(state, prefix);
-                }
-            }
-            return outcomes.toArray();
-        }
-
-        private void enterState(long key, @Nullable State state, Bound[] prefix) {
-            if (prefix.length == 0) {
-                return;
-            }
-            if (state == null) {
-                addHypothesis(key, prefix);
-            } else if (state.action instanceof Action.End end) {
-                for (Bound bound : prefix) {
-                    outcomes.add(bound.pad(state.result, 0, end.tailMs()));
-                }
+    Bound[] evaluate() {
+        enterState(rule.key, rule.initialState, START);
+        while (!pendingStates.isEmpty()) {
+            State state = pendingStates.pop();
+            Bound[] prefix = pendingPrefixes.pop();
+            if (state.action instanceof Action.SelectByContext) {
+                enterState(Keys.getStateKey(state.key, context), state.getSuccessor(context), prefix);
+            } else if (state.action instanceof Action.Race race) {
+                visitRace(state, race.kind());
+            } else if (state.isTimed()) {
+                visitTimedStage(state, prefix);
             } else {
-                pendingStates.add(state);
-                pendingPrefixes.add(prefix);
+                visitStage(state, prefix);
             }
         }
+        return outcomes.toArray();
+    }
 
-        private void addHypothesis(long key, Bound[] prefix) {
-            boolean isGoal = evaluator.isGoal(rule, key);
+    private void enterState(long key, @Nullable State state, Bound[] prefix) {
+        if (prefix.length == 0) {
+            return;
+        }
+        if (state == null) {
+            addHypothesis(key, prefix);
+        } else if (state.action instanceof Action.End end) {
             for (Bound bound : prefix) {
-                Bound hypothesis = bound.copy(Bound.UNKNOWN, 0, bound.maxMs);
-                hypothesis.reachesGoal |= isGoal;
-                outcomes.add(hypothesis);
+                outcomes.add(bound.pad(state.result, 0, end.tailMs()));
             }
-            if (listener != null) {
-                listener.onHypothesis(key, prefix);
-            }
-        }
-
-        private void visitStage(State state, Bound[] prefix) {
-            Bound[] stage = getTerms(state, state.children[0], prefix);
-            for (int index = 1; index < state.children.length; index++) {
-                stage = joinTerms(stage, getTerms(state, state.children[index], prefix));
-            }
-            Long2ObjectMap<BoundSet> prefixesByGuard = new Long2ObjectLinkedOpenHashMap<>(4);
-            scenario.getMeter().addWork((long) stage.length * prefix.length);
-            for (Bound ending : stage) {
-                BoundSet extended = ending.isUndetermined()
-                        ? outcomes
-                        : prefixesByGuard.computeIfAbsent(ending.tag, guard -> new BoundSet(budget));
-                for (Bound bound : prefix) {
-                    extended.addSequential(ending.isUndetermined() ? ending.tag : 0, bound, ending);
-                }
-            }
-            for (Long2ObjectMap.Entry<BoundSet> entry : prefixesByGuard.long2ObjectEntrySet()) {
-                long guard = entry.getLongKey();
-                enterState(
-                        Keys.getStateKey(state.key, guard),
-                        state.getSuccessor(guard),
-                        entry.getValue().toArray());
-            }
-        }
-
-        private void visitRace(State race, SpanKind.Race kind) {
-            RaceBounds bounds = new RaceBounds(kind, scenario.getGraph().getResults(), scenario.getMeter(), budget);
-            for (SpanKind.Race.Branch branch : RaceTally.sortBranches(kind)) {
-                long guard = RaceTally.getGuard(branch.name());
-                long key = Keys.getStateKey(race.key, guard);
-                State state = race.getSuccessor(guard);
-                Bound[] starts = listener == null ? NONE : bounds.boundStart(branch.offsetMs());
-                if (listener != null && starts.length > 0) {
-                    if (state == null) {
-                        listener.onHypothesis(key, starts);
-                    } else {
-                        listener.onChild(state.children[0], state.extendContext(context), starts);
-                    }
-                }
-                Bound[] terms;
-                if (state == null) {
-                    terms = new Bound[] {Bound.create(Bound.UNKNOWN, 0, null)};
-                    terms[0].reachesGoal = evaluator.isGoal(rule, key);
-                } else {
-                    terms = evaluator.boundChild(state.children[0], site, state.extendContext(context), budget, dying);
-                }
-                bounds.addBranch(
-                        branch,
-                        Arrays.stream(terms)
-                                .map(term -> term.pad(term.tag, branch.offsetMs(), 0))
-                                .toArray(Bound[]::new));
-            }
-            bounds.addOutcomes(outcomes);
-        }
-
-        
-
-        private Bound[] joinTerms(Bound[] stage, Bound[] terms) {
-            BoundSet joined = new BoundSet(budget);
-            scenario.getMeter().addWork((long) stage.length * terms.length);
-            for (Bound left : stage) {
-                for (Bound right : terms) {
-                    long tag = left.isUndetermined() || right.isUndetermined() ? Bound.UNKNOWN : left.tag + right.tag;
-                    joined.addParallel(tag, left, right);
-                }
-            }
-            return joined.toArray();
-        }
-
-        /** The children of an opaque span all count from its start, so each prefix has the duration 0. */
-        private void visitTimedStage(State state, Bound[] prefix) {
-            long offsetMs = state.children[0].spec.offsetMs();
-            for (Bound term : getTerms(state, state.children[0], prefix)) {
-                Bound started = term.isUndetermined() ? term : term.abandon();
-                BoundSet joined = term.isUndetermined() ? outcomes : new BoundSet(budget);
-                scenario.getMeter().addWork(prefix.length);
-                for (Bound bound : prefix) {
-                    joined.addParallel(started.tag, bound, started);
-                }
-                if (!term.isUndetermined()) {
-                    enterDurations(state, term.tag + term.minMs - offsetMs, term.maxMs - term.minMs, joined.toArray());
-                }
-            }
-        }
-
-        /** Follows the guards from {@code firstGuard} to {@code firstGuard + rangeMs}, which differ in the duration. */
-        private void enterDurations(State state, long firstGuard, long rangeMs, Bound[] prefix) {
-            long observedCount = 0;
-            for (Long2ObjectMap.Entry<State> successor : state.getSuccessors().long2ObjectEntrySet()) {
-                if (Long.compareUnsigned(successor.getLongKey() - firstGuard, rangeMs) <= 0) {
-                    observedCount++;
-                    enterState(successor.getValue().key, successor.getValue(), prefix);
-                }
-            }
-            if (observedCount <= rangeMs) {
-                enterState(rangeMs == 0 ? Keys.getStateKey(state.key, firstGuard) : ~state.key, null, prefix);
-            }
-        }
-
-        /** Returns the bounds of {@code child}, counted from the start of its stage and tagged with guard terms. */
-        private Bound[] getTerms(State state, Child child, Bound[] prefix) {
-            long childContext = state.extendContext(context);
-            if (listener != null) {
-                listener.onChild(child, childContext, prefix);
-            }
-            Bound[] terms = termsByChild[child.index];
-            if (terms == null || rule.contextual) {
-                Bound[] bounds = evaluator.boundChild(child, site, childContext, budget, dying);
-                terms = new Bound[bounds.length];
-                for (int index = 0; index < bounds.length; index++) {
-                    Bound bound = bounds[index];
-                    long tag = bound.isUndetermined()
-                            ? bound.tag
-                            : scenario.getGraph().getResults().getGuardTerm(child, (int) bound.tag);
-                    terms[index] = bound.pad(tag, child.spec.offsetMs(), 0);
-                }
-                termsByChild[child.index] = terms;
-            }
-            return terms;
+        } else {
+            pendingStates.add(state);
+            pendingPrefixes.add(prefix);
         }
     }
+
+    private void addHypothesis(long key, Bound[] prefix) {
+        boolean isGoal = evaluator.isGoal(rule, key);
+        for (Bound bound : prefix) {
+            Bound hypothesis = bound.copy(Bound.UNKNOWN, 0, bound.maxMs);
+            hypothesis.reachesGoal |= isGoal;
+            outcomes.add(hypothesis);
+        }
+        if (listener != null) {
+            listener.onHypothesis(key, prefix);
+        }
+    }
+
+    private void visitStage(State state, Bound[] prefix) {
+        Bound[] stage = getTerms(state, state.children[0], prefix);
+        for (int index = 1; index < state.children.length; index++) {
+            stage = joinTerms(stage, getTerms(state, state.children[index], prefix));
+        }
+        Long2ObjectMap<BoundSet> prefixesByGuard = new Long2ObjectLinkedOpenHashMap<>(4);
+        scenario.getMeter().addWork((long) stage.length * prefix.length);
+        for (Bound ending : stage) {
+            BoundSet extended = ending.isUndetermined()
+                    ? outcomes
+                    : prefixesByGuard.computeIfAbsent(ending.tag, guard -> new BoundSet(budget));
+            for (Bound bound : prefix) {
+                extended.addSequential(ending.isUndetermined() ? ending.tag : 0, bound, ending);
+            }
+        }
+        for (Long2ObjectMap.Entry<BoundSet> entry : prefixesByGuard.long2ObjectEntrySet()) {
+            long guard = entry.getLongKey();
+            enterState(
+                    Keys.getStateKey(state.key, guard),
+                    state.getSuccessor(guard),
+                    entry.getValue().toArray());
+        }
+    }
+
+    private void visitRace(State race, SpanKind.Race kind) {
+        RaceBounds bounds = new RaceBounds(kind, scenario.getGraph().getResults(), scenario.getMeter(), budget);
+        for (SpanKind.Race.Branch branch : RaceTally.sortBranches(kind)) {
+            long guard = RaceTally.getGuard(branch.name());
+            long key = Keys.getStateKey(race.key, guard);
+            State state = race.getSuccessor(guard);
+            Bound[] starts = listener == null ? NONE : bounds.boundStart(branch.offsetMs());
+            if (listener != null && starts.length > 0) {
+                if (state == null) {
+                    listener.onHypothesis(key, starts);
+                } else {
+                    listener.onChild(state.children[0], state.extendContext(context), starts);
+                }
+            }
+            Bound[] terms;
+            if (state == null) {
+                terms = new Bound[] {Bound.create(Bound.UNKNOWN, 0, null)};
+                terms[0].reachesGoal = evaluator.isGoal(rule, key);
+            } else {
+                terms = evaluator.boundChild(state.children[0], site, state.extendContext(context), budget, dying);
+            }
+            bounds.addBranch(
+                    branch,
+                    Arrays.stream(terms)
+                            .map(term -> term.pad(term.tag, branch.offsetMs(), 0))
+                            .toArray(Bound[]::new));
+        }
+        bounds.addOutcomes(outcomes);
+    }
+
+    private Bound[] joinTerms(Bound[] stage, Bound[] terms) {
+        BoundSet joined = new BoundSet(budget);
+        scenario.getMeter().addWork((long) stage.length * terms.length);
+        for (Bound left : stage) {
+            for (Bound right : terms) {
+                long tag = left.isUndetermined() || right.isUndetermined() ? Bound.UNKNOWN : left.tag + right.tag;
+                joined.addParallel(tag, left, right);
+            }
+        }
+        return joined.toArray();
+    }
+
+    /** The children of an opaque span all count from its start, so each prefix has the duration 0. */
+    private void visitTimedStage(State state, Bound[] prefix) {
+        long offsetMs = state.children[0].spec.offsetMs();
+        for (Bound term : getTerms(state, state.children[0], prefix)) {
+            Bound started = term.isUndetermined() ? term : term.abandon();
+            BoundSet joined = term.isUndetermined() ? outcomes : new BoundSet(budget);
+            scenario.getMeter().addWork(prefix.length);
+            for (Bound bound : prefix) {
+                joined.addParallel(started.tag, bound, started);
+            }
+            if (!term.isUndetermined()) {
+                enterDurations(state, term.tag + term.minMs - offsetMs, term.maxMs - term.minMs, joined.toArray());
+            }
+        }
+    }
+
+    /** Follows the guards from {@code firstGuard} to {@code firstGuard + rangeMs}, which differ in the duration. */
+    private void enterDurations(State state, long firstGuard, long rangeMs, Bound[] prefix) {
+        long observedCount = 0;
+        for (Long2ObjectMap.Entry<State> successor : state.getSuccessors().long2ObjectEntrySet()) {
+            if (Long.compareUnsigned(successor.getLongKey() - firstGuard, rangeMs) <= 0) {
+                observedCount++;
+                enterState(successor.getValue().key, successor.getValue(), prefix);
+            }
+        }
+        if (observedCount <= rangeMs) {
+            enterState(rangeMs == 0 ? Keys.getStateKey(state.key, firstGuard) : ~state.key, null, prefix);
+        }
+    }
+
+    /** Returns the bounds of {@code child}, counted from the start of its stage and tagged with guard terms. */
+    private Bound[] getTerms(State state, Child child, Bound[] prefix) {
+        long childContext = state.extendContext(context);
+        if (listener != null) {
+            listener.onChild(child, childContext, prefix);
+        }
+        Bound[] terms = termsByChild[child.index];
+        if (terms == null || rule.contextual) {
+            Bound[] bounds = evaluator.boundChild(child, site, childContext, budget, dying);
+            terms = new Bound[bounds.length];
+            for (int index = 0; index < bounds.length; index++) {
+                Bound bound = bounds[index];
+                long tag = bound.isUndetermined()
+                        ? bound.tag
+                        : scenario.getGraph().getResults().getGuardTerm(child, (int) bound.tag);
+                terms[index] = bound.pad(tag, child.spec.offsetMs(), 0);
+            }
+            termsByChild[child.index] = terms;
+        }
+        return terms;
+    }
+}
