@@ -67,3 +67,16 @@ the ephemeral range, with a UDP socket as a lock, and a port that already accept
 - **Bodies are not in names by default**, because timestamps in them would make every name unstable. Concurrent calls that differ
   only in the body are detected, and withhold the verdict until `name_by_body` is set.
 - **All times are 0.** An optional field for real times would have had to be left out of the digest and every comparison.
+
+## Where Netty is not transparent
+
+Reading the codec's source (4.2.21) showed five cases in which the proxy changed what its peers saw. Each has a test that fails without its fix.
+
+| case | what happened |
+| --- | --- |
+| Unescaped UTF-8 in the request target | The decoder reads ISO 8859-1 and the encoder writes UTF-8, so each such byte became two. |
+| A reset inside a body without a length | The decoder ends that body at any close, so the caller got a clean end and a failure was hidden. |
+| A bare line feed, a repeated `Content-Length`, or one beside `Transfer-Encoding` | The default decoder refuses all three, so a service that works without the proxy failed behind it. |
+
+Hop-by-hop headers are passed on, because each caller's connection has its own to the instance. A half-closed caller cannot be told from one
+that has timed out, and counts as the latter.
