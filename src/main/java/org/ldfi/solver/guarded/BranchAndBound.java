@@ -63,7 +63,7 @@ final class BranchAndBound {
     }
 
     private boolean visitSet(BitSet classes, int budget) {
-        boolean isOwned = branches.ownsNode();
+        boolean isOwned = branches.isNodeOwned();
         BitSet passing = new BitSet();
         for (int classIndex = classes.nextSetBit(0); classIndex >= 0; classIndex = classes.nextSetBit(classIndex + 1)) {
             Derivation run = workspace.deriveRun(classIndex);

@@ -21,7 +21,7 @@ final class BranchCounter {
     }
 
     /** Returns whether the set at the current node is this job's to report. */
-    boolean ownsNode() {
+    boolean isNodeOwned() {
         return parts.stream().skip(depth).allMatch(part -> part.getIndex() == 0);
     }
 
