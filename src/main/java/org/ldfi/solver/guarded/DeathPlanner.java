@@ -22,8 +22,12 @@ final class DeathPlanner {
 
     private DeathPlanner() {}
 
-    /** Returns the faults of {@code plan}, with a death in place of each shared fault that only has to refuse. */
-    static IntList replaceCrashes(Workspace workspace, int classIndex, RouteResolver.Plan plan) {
+    /**
+     * Returns the faults of {@code plan}, with a death in place of each shared fault that only has to refuse.
+     *
+     * @param rank how many better deaths to pass over; a death also times out its own attempt, which may disturb the plan
+     */
+    static IntList replaceCrashes(Workspace workspace, int classIndex, RouteResolver.Plan plan, int rank) {
         IntList faults = new IntArrayList(plan.faults());
         plan.refusals().forEach(refusal -> faults.rem(refusal.variable()));
         for (Choices.Refusal refusal : plan.refusals()) {
@@ -37,7 +41,7 @@ final class DeathPlanner {
                 continue;
             }
             int fault =
-                    refused.flatMap(attempt -> findLastDeath(attempts, attempt)).orElse(refusal.variable());
+                    refused.flatMap(attempt -> findDeath(attempts, attempt, rank)).orElse(refusal.variable());
             if (!faults.contains(fault) && workspace.graph.findDeathCounter(fault) == null) {
                 faults.add(fault);
             }
@@ -45,13 +49,14 @@ final class DeathPlanner {
         return faults;
     }
 
-    private static Optional<Integer> findLastDeath(List<Attempt> attempts, Attempt refused) {
+    /** The best death is that of an attempt which times out anyway, and then the latest. */
+ private static Optional<Integer> findDeath(List<Attempt> attempts, Attempt refused, int rank) {
         return attempts.stream()
                 .filter(attempt -> attempt.rpc.deaths == refused.rpc.deaths
                         && attempt.endMs >= 0
                         && attempt.endMs < refused.arrivalMs
                         && !attempt.site.isExcluded(Site.CRASH_AT_END))
-                .max(Comparator.comparingLong(Attempt::endMs))
+                .sorted(Comparator.comparing((Attempt attempt) -> attempt.site.isInjected(Site.RESPONSE)).thenComparingLong(Attempt::endMs).reversed()).skip(rank).findFirst()
                 .map(attempt -> attempt.site.getFault(Site.CRASH_AT_END));
     }
 

@@ -26,6 +26,7 @@ import org.ldfi.solver.guarded.proto.JobKind;
  * until the counter tests on that route give the assumed results. {@link HypothesisGoal} handles what it misses.
  */
 final class WitnessPlanner {
+    private static final int MAX_DEATH_RANKS = 8;
     private static final int MAX_REPEATED_ADDITIONS = 8;
 
     private final Workspace workspace;
@@ -97,10 +98,10 @@ final class WitnessPlanner {
             }
         }
         RouteResolver.Plan plan = resolver.resolveRoute(route, RouteResolver.Variant.DIRECT);
-        if (workspace.options.filter().kinds().contains(FaultKind.CRASH_DURING)
-                && !plan.refusals().isEmpty()) {
+        boolean mayUseDeaths = workspace.options.filter().kinds().contains(FaultKind.CRASH_DURING) && !plan.refusals().isEmpty();
+        for (int rank = 0; mayUseDeaths && rank < MAX_DEATH_RANKS; rank++) {
             int classIndex = workspace.chooseClass(workspace.getAllClasses(), plan.assumptions());
-            IntList faults = DeathPlanner.replaceCrashes(workspace, classIndex, plan);
+            IntList faults = DeathPlanner.replaceCrashes(workspace, classIndex, plan, rank);
             CounterRepair witness =
                     tried.add(faults) ? tryFaults(key, faults, plan.assumptions(), this::listAdditions) : null;
             if (witness != null) {
