@@ -40,8 +40,8 @@ final class DeathPlanner {
             if (refused.isPresent() && refused.get().endMs < 0) {
                 continue;
             }
-            int fault =
-                    refused.flatMap(attempt -> findDeath(attempts, attempt, rank)).orElse(refusal.variable());
+            int fault = refused.flatMap(attempt -> findDeath(attempts, attempt, rank))
+                    .orElse(refusal.variable());
             if (!faults.contains(fault) && workspace.graph.findDeathCounter(fault) == null) {
                 faults.add(fault);
             }
@@ -50,13 +50,17 @@ final class DeathPlanner {
     }
 
     /** The best death is that of an attempt which times out anyway, and then the latest. */
- private static Optional<Integer> findDeath(List<Attempt> attempts, Attempt refused, int rank) {
+    private static Optional<Integer> findDeath(List<Attempt> attempts, Attempt refused, int rank) {
         return attempts.stream()
                 .filter(attempt -> attempt.rpc.deaths == refused.rpc.deaths
                         && attempt.endMs >= 0
                         && attempt.endMs < refused.arrivalMs
                         && !attempt.site.isExcluded(Site.CRASH_AT_END))
-                .sorted(Comparator.comparing((Attempt attempt) -> attempt.site.isInjected(Site.RESPONSE)).thenComparingLong(Attempt::endMs).reversed()).skip(rank).findFirst()
+                .sorted(Comparator.comparing((Attempt attempt) -> attempt.site.isInjected(Site.RESPONSE))
+                        .thenComparingLong(Attempt::endMs)
+                        .reversed())
+                .skip(rank)
+                .findFirst()
                 .map(attempt -> attempt.site.getFault(Site.CRASH_AT_END));
     }
 

@@ -98,7 +98,8 @@ final class WitnessPlanner {
             }
         }
         RouteResolver.Plan plan = resolver.resolveRoute(route, RouteResolver.Variant.DIRECT);
-        boolean mayUseDeaths = workspace.options.filter().kinds().contains(FaultKind.CRASH_DURING) && !plan.refusals().isEmpty();
+        boolean mayUseDeaths = workspace.options.filter().kinds().contains(FaultKind.CRASH_DURING)
+                && !plan.refusals().isEmpty();
         for (int rank = 0; mayUseDeaths && rank < MAX_DEATH_RANKS; rank++) {
             int classIndex = workspace.chooseClass(workspace.getAllClasses(), plan.assumptions());
             IntList faults = DeathPlanner.replaceCrashes(workspace, classIndex, plan, rank);

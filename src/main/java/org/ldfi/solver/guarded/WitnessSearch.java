@@ -32,7 +32,7 @@ final class WitnessSearch {
         }
         RouteMap routes = RouteMap.getRouteMap(workspace, job);
         if (job.getRuleKeysCount() > 0) {
-            return HypothesisGoal.searchRules(workspace, job, routes, candidates, rule -> true);
+            return repeatSearches(routes);
         }
         WitnessPlanner planner = new WitnessPlanner(
                 workspace, isSmall ? job.toBuilder().clearPacking().build() : job, routes);
@@ -55,6 +55,17 @@ final class WitnessSearch {
             planLargeWitnesses(routes, unfinishedKeys);
         }
         return unfinishedKeys;
+    }
+
+    /** A search that has passed the work limit may have a smaller witness, which a smaller search finds far sooner. */
+    private LongList repeatSearches(RouteMap routes) {
+        for (int size = 1; size < job.getSize() && job.getBranchesCount() == 0; size++) {
+            HypothesisGoal.searchRules(
+                    workspace, job.toBuilder().setSize(size).build(), routes, candidates, rule -> true);
+        }
+        return candidates.getCandidates().isEmpty()
+                ? HypothesisGoal.searchRules(workspace, job, routes, candidates, rule -> true)
+                : LongList.of();
     }
 
     /** The searches need the bounds of nearly every rule for each smaller budget. */
