@@ -74,6 +74,7 @@ class WholeRunStrategyTest {
         Emulator emulator = new Emulator(mesh);
         SearchOptions options = new OptionsBuilder(mesh.requests().subList(0, 1), 2)
                 .setMode(SearchOptions.Mode.WHOLE_RUN)
+                .setWorkerCount(4)
                 .build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
 
