@@ -43,6 +43,7 @@ public final class LineageGraph {
     private final List<FaultKind> faultKinds;
     private final Rule root;
     private boolean opaqueRuleSeen;
+    private boolean zeroLatencySeen;
     private int revision;
 
     /** An {@link Action.Prefix}, whose stage is the action of {@code state}. */
@@ -89,6 +90,14 @@ public final class LineageGraph {
 
     public boolean hasOpaqueRule() {
         return opaqueRuleSeen;
+    }
+
+    /**
+     * Returns whether a set may derive through a prefix although none of its subsets reaches that state. With no latency,
+     * a death can cause a timeout at the death time, and the dying instance's reaction then shows only in tombstones.
+     */
+    public boolean mayDependOnPrefixes() {
+        return zeroLatencySeen && !states.keySet().containsAll(prefixesByStateKey.keySet());
     }
 
     public @Nullable State findState(long key) {
@@ -190,6 +199,7 @@ public final class LineageGraph {
             return new Child.Internal(spec, linkRule(owner, scope.enter(spec)), stepNameId);
         } else if (kind instanceof SpanKind.Rpc rpc) {
             Rule handler = linkRule(owner, scope.enter(spec));
+            zeroLatencySeen |= rpc.latencyMs() == 0;
             String callee = handler.scope.service();
             int[] refusing =
                     internFaults(new Fault(FaultKind.CRASH, rpc.instance()), new Fault(FaultKind.OUTAGE, callee));

@@ -72,7 +72,9 @@ public final class GuardedWorker implements StrategyWorker {
 
     private Workspace createWorkspace(Lineage.Domain domain) {
         GraphCache cache = caches.computeIfAbsent(domain.graph(), absent -> new GraphCache(options.maxFaults()));
-        return new Workspace(options, requestGroups, domain, cache, true);
+        // The bounds and routes follow states, and no prefixes.
+        return new Workspace(
+                options, requestGroups, domain, cache, !domain.graph().mayDependOnPrefixes());
     }
 
     private ByteString readLineage(Supplier<ByteString> reader) {
