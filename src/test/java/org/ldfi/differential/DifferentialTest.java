@@ -39,6 +39,11 @@ class DifferentialTest {
     }
 
     @Test
+    void deathThatHidesAChildOfAnOpaqueSpanWaitsForItsSubsets() {
+        DifferentialCase.generateExtendedCase(117_049).checkAndDescribe(DifferentialCase::checkCase);
+    }
+
+    @Test
     void searchThatInheritsExperimentsEqualsTheOracle() {
         LongStream.range(0, 200)
                 .parallel()

@@ -63,6 +63,10 @@ final class CandidateSet {
         if (workspace.incompleteRuns.isIncompletePack(classIndex, workspace.scenario.getInjectedFaults())) {
             return false;
         }
+        if (workspace.mayHideOpaqueChild(workspace.scenario.getInjectedFaults())
+                && workspace.hasSubset(classIndex, status -> status == Workspace.Status.UNDETERMINED)) {
+            return false;
+        }
         boolean mayLoseEvidence = hypotheses.stream()
                 .anyMatch(hypothesis -> workspace.incompleteRuns.getWitnessQuota(hypothesis.key()) > 1);
         // A superset of a failing set costs nothing in a pack. Alone, it is worth a run once the search for a better

@@ -93,6 +93,7 @@ final class Packer {
     private boolean mustRunAlone(Candidate candidate) {
         return candidate.claims().isEmpty()
                 || candidate.decidesOutcome()
+                || workspace.mayHideOpaqueChild(candidate.faults())
                 || candidate.claims().longStream().anyMatch(key -> workspace.incompleteRuns.getPackLimit(key) <= 1);
     }
 

@@ -207,6 +207,14 @@ final class Workspace {
         return found;
     }
 
+    /**
+     * Returns whether a death may truncate a child that an opaque span has abandoned. The run then cannot show that
+     * child's duration, which only a run without the death can teach.
+     */
+    boolean mayHideOpaqueChild(IntList faults) {
+        return graph.hasOpaqueRule() && faults.intStream().anyMatch(SiteTree::isMidRunCrash);
+    }
+
     boolean isCrash(int fault) {
         return fault < 0
                 ? SiteTree.isMidRunCrash(fault)
