@@ -33,12 +33,28 @@ made every new JVM fail. The run now has its own tmpfs there, and works in its o
 **Clock skew.** Checks that compare a worker's times with a client's skip the workers whose clocks were skewed. The checks by identity
 still cover them.
 
+**Repairs that may lose results.** `recover` and `restore` may lose acknowledged results and reuse ids, which fails nearly every check.
+Judging each epoch as its own run would not show that the earlier results survive. Instead the fault log has a rollback interval, from
+the last time that must survive to the end of the command; the judge skips the acknowledgements and reads inside it, and nothing else.
+For a recovery that time comes from the survivors' commit index. A recovery from a majority of the logs gets an interval that is only as
+long as the command, so it may lose nothing. A backup that lacks recent entries then shows as a task that is counted twice.
+
+That plant was detected twice and then missed once: with a snapshot threshold of 64 KiB, a routine snapshot was written within a second
+of each backup's start, so the planted bug lost nothing. It now runs with a threshold of 64 MiB, where the snapshot is always old.
+
+**The embedded log.** It has no worker history, so the progress line stands in for acknowledgements. To read the log after a power loss
+without repeating lost experiments, the harness resumes with a spent budget. The first version used `--max-experiments 1`, but a lowered
+experiment budget still runs what is open (77 became 161), which hid a loss after three of the plant's four power losses.
+`--max-duration 1ms` lets at most a few more run, and all four show it.
+
 ## What it found
 
 | finding | how |
 | --- | --- |
 | After a 65 s pause, the old leader never appended again, and the cluster stayed degraded. Two appends ran at once in Ratis, and its chain of composed appends kept that failure for ever. | Seed 2, five coordinators: no recovery in 3 minutes. Composed appends are now off. |
 | When the leader's disk filled, `ldfi wait` exited with code 4: the closed Raft log's exception was passed on as an internal error. | Seed 2, five coordinators, twice: the exit code check. A closed log is now reported as unavailable. |
+| A restore onto an empty disk, under a clock 20 minutes behind, exited with 0 and was then undone: the epoch is numbered by the time of day, so the coordinator copied the previous log back. | Read in the source, then shown on separate machines. That coordinator now waits. |
+| After `replace --host`, the certificate did not name the new host, so HTTPS clients refused its metrics port. | The harness's own health check. The runbook now reissues the certificates. |
 | A gap in the judge: the first form of the empty-queue plant gave `no-bug` to campaigns that could then not be exported, and only exports were compared with the expected files. | The judge now checks the verdicts in `status` too. |
 
 ## Runs
@@ -50,5 +66,9 @@ still cover them.
 | One machine, seed 2 again and 12 full disks | `eb0b779`, with both fixes | 49 | 54,704 | passed |
 | 5 coordinators and 20 workers on 25 machines, 422 campaigns | before both fixes | 112 | 322,273 | passed |
 | The same, 137 campaigns | `2b605a2`, with the append fix | 45 | 95,750 | passed |
+| 5 coordinators and 16 workers on 23 machines, 293 campaigns, with destroyed machines and every repair | `36c91e2` | 65 | 212,071 | passed |
+| One machine, `check-all`: 6 runs with every repair, the embedded run and 8 plants, in 36 minutes | `06bd9b4` | 330 | 312,124 | passed |
+| One machine, at a load average of up to 220 | `7eba7cd` | 53 | 49,415 | passed |
 
-No run of the real system showed a lost or doubly counted result, a wrong answer or a verdict while degraded.
+Faults are lines of the fault log, so a three-way partition counts twice and a rollback once. No run of the real system showed a lost or
+doubly counted result, a wrong answer or a verdict while degraded.
