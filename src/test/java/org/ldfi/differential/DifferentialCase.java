@@ -59,6 +59,15 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         return generateCase(seed, random, mesh, maxFaults, kinds);
     }
 
+    /** A case in which instances that serve many calls can die in mid-run. */
+    public static DifferentialCase generateDeathCase(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Mesh mesh = DeathMeshGenerator.generateMesh(random);
+        SearchOptions options = DeathOptions.generateOptions(random, new Emulator(mesh), mesh.requests());
+        Opacity opacity = random.nextInt(8) == 0 ? pickValue(random, List.of(Opacity.values())) : Opacity.TRANSPARENT;
+        return new DifferentialCase(seed, mesh, options, opacity);
+    }
+
     private static DifferentialCase generateCase(
             long seed, SplittableRandom random, Mesh mesh, int maxFaults, List<FaultKind> kinds) {
         SearchOptions options = new OptionsBuilder(mesh.requests(), maxFaults)
@@ -89,10 +98,14 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
 
     /** Runs the search and the oracle, and throws an {@link AssertionError} on any difference. */
     public Summary checkCase() {
+        return checkCase(JobLimits.DEFAULT);
+    }
+
+    public Summary checkCase(JobLimits jobLimits) {
         Target target = opacity.wrapTarget(new Emulator(mesh), seed);
         OracleAnswers answers = OracleAnswers.ofMesh(mesh, options);
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
-        SimulatedCampaign campaign = new SimulatedCampaign(search, () -> target, seed);
+        SimulatedCampaign campaign = new SimulatedCampaign(search, () -> target, seed).setJobLimits(jobLimits);
         int[] checkedSize = {-1};
         campaign.runToEnd(unused -> {
             if (search.getCompleteSize() != checkedSize[0]) {

@@ -32,6 +32,7 @@ public final class SimulatedCampaign {
     private final List<TaskResult> undeliveredResults = new ArrayList<>();
     private final List<TaskResult> appliedResults = new ArrayList<>();
     private int jobCount;
+    private JobLimits jobLimits = JobLimits.DEFAULT;
 
     public SimulatedCampaign(Search search, Supplier<Target> targets, long scheduleSeed) {
         this.search = search;
@@ -41,6 +42,11 @@ public final class SimulatedCampaign {
         experimentMs = EXPERIMENT_DURATIONS_MS[random.nextInt(EXPERIMENT_DURATIONS_MS.length)];
         workers = new SearchWorker[1 + random.nextInt(3)];
         search.setTaskListener(queue);
+    }
+
+    public SimulatedCampaign setJobLimits(JobLimits jobLimits) {
+        this.jobLimits = jobLimits;
+        return this;
     }
 
     /** Runs until the search stops and every result has arrived. {@code observer} is called after each result. */
@@ -70,7 +76,8 @@ public final class SimulatedCampaign {
     private void dispatchTask(Task task) {
         jobCount += task instanceof Task.Solve ? 1 : 0;
         do {
-            TaskResult result = TaskExecutor.executeTask(prepareWorker(task), targets, task, experimentMs);
+            TaskResult result =
+                    TaskExecutor.executeTask(prepareWorker(task), targets, jobLimits.editTask(task), experimentMs);
             undeliveredResults.add(SolverCodec.decodeResult(SolverCodec.encodeResult(result)));
         } while (random.nextInt(20) == 0);
     }

@@ -23,7 +23,11 @@ record SpanProgram(Set<Feature> features, Body root, List<Body> handlers) {
         OPAQUE_SPANS,
         /** Every child of an opaque span reports stage 0. */
         OPAQUE_WITHOUT_STAGES,
-        LOST_EVIDENCE
+        LOST_EVIDENCE,
+        /** No call follows a final test, because a death in that call could prevent an addition. */
+        DEATHS,
+        /** Two instances serve all calls, with no latency and short timeouts, so deaths and timeouts often tie. */
+        REENTRANT_TIES
     }
 
     /** An internal span. {@code salt} selects the hash functions that make its decisions. */

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.ldfi.differential.DeathOptions;
+import org.ldfi.differential.JobLimits;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.differential.OracleAnswers;
 import org.ldfi.differential.SearchAssertions;
@@ -36,18 +38,51 @@ record SpanProgramCase(long seed, SpanProgram program, SearchOptions options) {
 
     static SpanProgramCase generateCase(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        Set<Feature> features = EnumSet.allOf(Feature.class);
+        SpanProgram program = generatePassingProgram(random, generateFeatures(random));
+        int maxFaults = countRpcs(runFaultFree(program)) > MAX_RPCS_FOR_THREE_FAULTS || random.nextInt(4) == 0 ? 2 : 3;
+        return new SpanProgramCase(seed, program, generateOptions(random, maxFaults));
+    }
+
+    /** A case with crashes in mid-run. It has no opaque span, whose tombstone would end the guarded search. */
+    static SpanProgramCase generateDeathCase(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Set<Feature> features = generateFeatures(random);
+        features.removeAll(Set.of(Feature.OPAQUE_SPANS, Feature.NO_INPUT));
+        features.add(Feature.DEATHS);
+        if (seed % 2 == 1) {
+            features.add(Feature.REENTRANT_TIES);
+        }
+        SpanProgram program = generatePassingProgram(random, features);
+        SearchOptions options = DeathOptions.generateOptions(
+                random,
+                experiment -> SpanProgramRun.runExperiment(program, experiment),
+                REQUESTS.subList(0, random.nextInt(1, 4)));
+        return new SpanProgramCase(seed, program, options);
+    }
+
+    private static Set<Feature> generateFeatures(SplittableRandom random) {
+        Set<Feature> features = EnumSet.complementOf(EnumSet.of(Feature.DEATHS, Feature.REENTRANT_TIES));
         features.removeIf(feature -> random.nextInt(100) >= getPercentage(feature));
+        return features;
+    }
+
+    private static Evidence runFaultFree(SpanProgram program) {
+        return SpanProgramRun.runExperiment(program, new Experiment(1, REQUESTS.get(0), FaultSet.EMPTY));
+    }
+
+    private static long countRpcs(Evidence evidence) {
+        return evidence.spans().stream()
+                .filter(span -> span.kind() instanceof SpanKind.Rpc)
+                .count();
+    }
+
+    private static SpanProgram generatePassingProgram(SplittableRandom random, Set<Feature> features) {
         while (true) {
             SpanProgram program = SpanProgramGenerator.generateProgram(random, features);
-            Evidence evidence =
-                    SpanProgramRun.runExperiment(program, new Experiment(1, REQUESTS.get(0), FaultSet.EMPTY));
-            long rpcCount = evidence.spans().stream()
-                    .filter(span -> span.kind() instanceof SpanKind.Rpc)
-                    .count();
+            Evidence evidence = runFaultFree(program);
+            long rpcCount = countRpcs(evidence);
             if (Boolean.TRUE.equals(evidence.passed()) && rpcCount >= 2 && rpcCount <= MAX_RPCS) {
-                int maxFaults = rpcCount > MAX_RPCS_FOR_THREE_FAULTS || random.nextInt(4) == 0 ? 2 : 3;
-                return new SpanProgramCase(seed, program, generateOptions(random, maxFaults));
+                return program;
             }
         }
     }
@@ -79,11 +114,17 @@ record SpanProgramCase(long seed, SpanProgram program, SearchOptions options) {
 
     /** Returns the number of minimal failing sets. Throws an {@link AssertionError} on a difference or a fall-back. */
     long checkCase() {
+        return checkCase(JobLimits.DEFAULT);
+    }
+
+    long checkCase(JobLimits jobLimits) {
         Target target = experiment -> SpanProgramRun.runExperiment(program, experiment);
         try {
             OracleAnswers answers = new OracleAnswers(target, options);
             Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
-            new SimulatedCampaign(search, () -> target, seed).runToEnd(unused -> {});
+            new SimulatedCampaign(search, () -> target, seed)
+                    .setJobLimits(jobLimits)
+                    .runToEnd(unused -> {});
             assertThat(search.getStatus()).as("status").isEqualTo(Search.Status.COMPLETE);
             answers.assertEqualSets(search);
             // Without stages, evidence does not order the children that an opaque span starts at the same time.

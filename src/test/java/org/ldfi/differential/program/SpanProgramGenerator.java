@@ -87,7 +87,7 @@ final class SpanProgramGenerator {
         String counter = pickValue(List.of("a", "a", "b"));
         if (drawFeature(Feature.DEADLINES, 5)) {
             return new SpanProgram.Deadline(name, generateTimeoutMs(), generateNode(name, nesting));
-        } else if (isAfterFinalTest && random.nextBoolean()) {
+        } else if (isAfterFinalTest && (features.contains(Feature.DEATHS) || random.nextBoolean())) {
             return new SpanProgram.Leaf(name, new SpanKind.CounterTest(counter, random.nextInt(5), true));
         } else if (!isAfterFinalTest && drawFeature(Feature.COUNTERS, 4)) {
             return new SpanProgram.Leaf(name, new SpanKind.CounterAdd(counter));
@@ -106,6 +106,12 @@ final class SpanProgramGenerator {
     private Node generateCall() {
         // The first segment is unique in its handler, so the path is unique in a run.
         String name = "r" + rpcCount++ + (drawFeature(Feature.SLASHES, 3) ? pickValue(List.of("/r0", "/r1", "/")) : "");
+        if (features.contains(Feature.REENTRANT_TIES)) {
+            List<String> instances = pickValue(List.of(List.of("a.0"), List.of("b.0"), List.of("a.0", "b.0")));
+            int handlerIndex = random.nextInt(firstCalleeIndex, handlerCount);
+            int timeoutMs = pickValue(List.of(0, 0, 1, 2, 3, 10));
+            return new SpanProgram.Call(name, handlerIndex, instances, timeoutMs, 0, random.nextInt(1, 3), true);
+        }
         String service = pickValue(List.of("a", "b", "c"));
         return new SpanProgram.Call(
                 name,

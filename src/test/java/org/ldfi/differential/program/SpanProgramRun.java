@@ -2,7 +2,9 @@ package org.ldfi.differential.program;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.ldfi.differential.program.SpanProgram.Body;
 import org.ldfi.differential.program.SpanProgram.Feature;
 import org.ldfi.differential.program.SpanProgram.Node;
@@ -22,7 +24,17 @@ final class SpanProgramRun {
     private static final List<String> PLAIN_RESULTS = List.of("ok", "ok", "ok", "error", "");
     private static final List<String> ALL_RESULTS = List.of("ok", "ok", "timeout", "unavailable", "pass", "true");
 
+    /** The end time of a span that waits for a step at whose start the instance dies, before truncation. */
+    private static final long NEVER_MS = 1L << 40;
+
     private record Addition(String key, long timeMs) {}
+
+    /** The additions of a run, and the death time of each instance that dies. */
+    private record History(List<Addition> additions, Map<String, Long> deathTimesMs) {
+        History() {
+            this(new ArrayList<>(), new HashMap<>());
+        }
+    }
 
     /** What a body knows of one child. The members of a group share a {@code slot}. */
     private record Observation(long slot, long value, long endMs) {}
@@ -50,30 +62,30 @@ final class SpanProgramRun {
 
     private final SpanProgram program;
     private final Experiment experiment;
-    private final List<Addition> assumedAdditions;
-    private final List<Addition> additions = new ArrayList<>();
+    private final History assumed;
+    private final History observed = new History();
 
-    private SpanProgramRun(SpanProgram program, Experiment experiment, List<Addition> assumedAdditions) {
+    private SpanProgramRun(SpanProgram program, Experiment experiment, History assumed) {
         this.program = program;
         this.experiment = experiment;
-        this.assumedAdditions = assumedAdditions;
+        this.assumed = assumed;
     }
 
-    /** Repeats the run until its counter tests have seen its own additions. Each pass extends the correct prefix. */
+    /** Repeats the run until it has seen its own additions and deaths. Each pass extends the correct prefix. */
     static Evidence runExperiment(SpanProgram program, Experiment experiment) {
-        List<Addition> assumedAdditions = List.of();
+        History assumed = new History();
         while (true) {
-            SpanProgramRun run = new SpanProgramRun(program, experiment, assumedAdditions);
+            SpanProgramRun run = new SpanProgramRun(program, experiment, assumed);
             Frame frame = new Frame("", null, run.hashEnvironment());
             Subtree root = run.runBody("run", program.root(), null, frame, frame.argument(), 0);
-            if (run.additions.equals(assumedAdditions)) {
+            if (run.observed.equals(assumed)) {
                 List<Span> spans = new ArrayList<>();
                 collectSpans(new Child(root, 0, null), Span.NO_PARENT, spans);
                 boolean isTraced = !program.features().contains(Feature.UNTRACED_ATTRIBUTES);
                 Boolean passed = root.isLost() ? null : root.result().equals(Results.PASS);
                 return new Evidence(passed, null, null, true, isTraced, spans);
             }
-            assumedAdditions = run.additions;
+            assumed = run.observed;
         }
     }
 
@@ -116,17 +128,21 @@ final class SpanProgramRun {
             List<Long> endTimesMs = new ArrayList<>();
             for (Step step : stage) {
                 int variant = decide(step.salt(), history, step.variants().size() + (step.isOptional() ? 1 : 0));
-                if (variant < step.variants().size()) {
-                    long childStartMs = nowMs + decide(step.salt() + 1, history, step.maxOffsetMs() + 1);
+                long childStartMs = nowMs + decide(step.salt() + 1, history, step.maxOffsetMs() + 1);
+                if (variant < step.variants().size() && childStartMs <= getDeathTimeMs(frame.instance())) {
                     Node node = step.variants().get(variant);
                     int choice = decide(step.salt() + 2, history, 36);
-                    Subtree span = runNode(node, choice, frame.withArgument(nestedArgument), childStartMs);
+                    Subtree span = name.equals("handler") && isCrashPoint(node, frame)
+                            ? crashStep((SpanProgram.Nested) node, choice, frame, childStartMs)
+                            : runNode(node, choice, frame.withArgument(nestedArgument), childStartMs);
                     String group = body.opaque() ? null : step.group();
                     long slot = group == null ? step.salt() : mixHash(group.hashCode(), stageNumber);
                     long value = mixHash(span.result().hashCode(), body.opaque() ? (span.endMs() - startMs) / 8 : 0);
                     observations.add(new Observation(slot, value, span.endMs()));
                     children.add(new Child(span, hasStages ? stageNumber : 0, group));
                     endTimesMs.add(span.endMs());
+                } else if (variant < step.variants().size()) {
+                    endTimesMs.add(NEVER_MS);
                 }
             }
             endTimesMs.sort(null);
@@ -151,6 +167,42 @@ final class SpanProgramRun {
         return new Subtree(name, kind, startMs, endMs, result, children, isLost);
     }
 
+    private boolean isCrashPoint(Node node, Frame frame) {
+        String path = frame.pathPrefix().substring(0, frame.pathPrefix().length() - 1);
+        return node instanceof SpanProgram.Nested
+                && hasFault(FaultKind.CRASH_BEFORE, path + FaultKind.STEP_SEPARATOR + node.name());
+    }
+
+    private Subtree crashStep(SpanProgram.Nested step, int choice, Frame frame, long startMs) {
+        observed.deathTimesMs().merge(frame.instance(), startMs, Math::min);
+        SpanKind kind = new SpanKind.Internal(
+                step.hasInput() ? "i" + choice % 2 : null, step.body().opaque());
+        return new Subtree(step.name(), kind, startMs, NEVER_MS, Results.CRASHED, null);
+    }
+
+    /** Returns a time before {@link #NEVER_MS} for the client, whose {@code instance} is null, and for a living instance. */
+    private long getDeathTimeMs(String instance) {
+        return assumed.deathTimesMs().getOrDefault(instance, NEVER_MS - 1);
+    }
+
+    /** Replaces the spans of one instance that are open at {@code deathMs} with tombstones. */
+    private static Subtree truncateSpan(Subtree span, long deathMs) {
+        List<Child> children = span.kind() instanceof SpanKind.Rpc
+                ? span.children()
+                : span.children().stream()
+                        .map(child -> new Child(truncateSpan(child.span(), deathMs), child.stage(), child.group()))
+                        .toList();
+        boolean isOpen = span.endMs() > deathMs;
+        return new Subtree(
+                span.name(),
+                span.kind(),
+                span.startMs(),
+                Math.min(span.endMs(), deathMs),
+                isOpen ? Results.CRASHED : span.result(),
+                children,
+                span.isLost() && !isOpen);
+    }
+
     private Subtree runNode(Node node, int choice, Frame frame, long startMs) {
         if (node instanceof SpanProgram.Call call) {
             return runCall(call, choice, frame, startMs);
@@ -171,10 +223,10 @@ final class SpanProgramRun {
 
     private String runLeaf(SpanKind kind, long timeMs) {
         if (kind instanceof SpanKind.CounterAdd add) {
-            additions.add(new Addition(add.key(), timeMs));
+            observed.additions().add(new Addition(add.key(), timeMs));
             return Results.OK;
         } else if (kind instanceof SpanKind.CounterTest test) {
-            long count = assumedAdditions.stream()
+            long count = assumed.additions().stream()
                     .filter(each -> each.key().equals(test.key()) && (test.isFinal() || each.timeMs() < timeMs))
                     .count();
             return String.valueOf(count >= test.atLeast());
@@ -193,7 +245,8 @@ final class SpanProgramRun {
                 hasFault(FaultKind.CRASH, instance) || hasFault(FaultKind.OUTAGE, SpanNames.getServiceName(instance));
         long arrivalMs = startMs + call.latencyMs();
         Subtree handler = null;
-        if (!isRequestLost && !isDown) {
+        boolean isResponseLost = hasFault(FaultKind.DROP_RESPONSE, path);
+        if (!isRequestLost && !isDown && arrivalMs <= getDeathTimeMs(instance)) {
             long argument = hashEnvironment() + message;
             boolean sharesMessage = call.hasInput() || program.features().contains(Feature.NESTED_MESSAGE_USE);
             handler = runBody(
@@ -203,12 +256,19 @@ final class SpanProgramRun {
                     new Frame(path + "/", instance, argument),
                     sharesMessage ? argument : 0,
                     arrivalMs);
+            handler = truncateSpan(handler, getDeathTimeMs(instance));
+            boolean isTombstone = handler.result().equals(Results.CRASHED);
+            boolean diesAtEnd = !isTombstone && hasFault(FaultKind.CRASH_DURING, path);
+            if (diesAtEnd) {
+                observed.deathTimesMs().merge(instance, handler.endMs(), Math::min);
+            }
+            isResponseLost |= isTombstone || diesAtEnd;
         }
         long responseMs = (handler == null ? arrivalMs : handler.endMs()) + call.latencyMs();
         long limitMs = startMs + call.timeoutMs();
         String input = call.hasInput() ? call.handlerIndex() + ":" + message : null;
         SpanKind kind = new SpanKind.Rpc(instance, call.timeoutMs(), call.latencyMs(), input);
-        if (isRequestLost || hasFault(FaultKind.DROP_RESPONSE, path) || responseMs > limitMs) {
+        if (isRequestLost || isResponseLost || responseMs > limitMs) {
             return new Subtree(call.name(), kind, startMs, limitMs, Results.TIMEOUT, handler);
         }
         String result = handler == null ? Results.UNAVAILABLE : handler.result();

@@ -1,0 +1,42 @@
+package org.ldfi.differential;
+
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.Task;
+import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.Part;
+
+/** Makes the solver treat a small target as it treats a large one. The answer must not change. */
+public enum JobLimits {
+    DEFAULT,
+    /** No job drops the bounds to derive every set. */
+    ALWAYS_BOUNDS,
+    /** The same with a tiny work limit, so that jobs split by rule and by branch. */
+    EARLY_SPLITS;
+
+    private static final int WORK_LIMIT_DIVISOR = 2000;
+
+    /** With over 2 faults, the bounds of a small target with deaths are slow, so it keeps the default. */
+    public static JobLimits pickLimits(long seed, SearchOptions options) {
+        return options.maxFaults() > 2 ? DEFAULT : values()[Math.floorMod(seed, values().length)];
+    }
+
+    Task editTask(Task task) {
+        if (this == DEFAULT || !(task instanceof Task.Solve solve)) {
+            return task;
+        }
+        Job.Builder job = SolverCodec.parseMessage(Job.parser(), solve.job()).toBuilder();
+        if (job.getBranchesCount() == 0) {
+            // A job with a part of the branches keeps its bounds, and this part holds every branch.
+            job.addBranches(Part.newBuilder().setCount(1));
+        }
+        if (this == EARLY_SPLITS) {
+            job.setWorkLimit(job.getWorkLimit() / WORK_LIMIT_DIVISOR);
+        }
+        return new Task.Solve(
+                solve.id(),
+                solve.priority(),
+                solve.lineageVersion(),
+                job.build().toByteString());
+    }
+}
