@@ -65,7 +65,15 @@ The three changes of row 8 were not measured apart. What the profiles showed:
   commit. A plain gate on the delay (row 6) reacts 400 ms late, when the batches are already leased. `CommitWindow` instead limits
   the tasks that are leased or uncommitted, and moves that limit by at most 5% in a tick.
 - **The slow start is the compiler.** It used 1.2 of the leader's cores half a minute into a run. We did not build a warm-up.
-- Each snapshot's sync shows as a spike of 150 to 270 ms. Syncing it in pieces was not tried.
+- Acknowledgements still spike to 150 to 320 ms, sometimes as a snapshot is synced. Syncing it in pieces was not tried.
+
+On 200 machines the gain was smaller and uneven: 25,300, 21,400 and 17,600 a second, in turn with 18,000, 18,700 and 20,500 for
+`baseline`. We had lowered the window's target delay from 50 to 40 ms without measuring it. In the slow run every worker had the same
+pace and the median acknowledgement took 57 ms, so the window was binding. Whether the leader was saturated, or the window
+reacted to a noisy machine, is open. The next things to try are a target of 80 ms and a leader with 8 cores.
+
+A first attempt at 1,000 workers on 6 machines measured seconds 20 to 40, and gave 2.8 times the rate of 200 for both builds. Each
+JVM had run about 60 experiments by then, so the case now measures seconds 80 to 100.
 
 ## Slow workers
 
@@ -114,5 +122,9 @@ has 94 MB. Opening them and writing the reports again took 4 and 15 s on 4 busy 
 
 ## What remains
 
+- The main job took 348, 350 and 383 s at da9c4de, against 324, 359 and 364 s at 4a5e32c. Faster solver jobs cut the time between
+  rounds from about 38 s to 25 s, but the runs needed 9 or 10 rounds instead of 8 or 9.
+- On the mesh of 1,000 services, 200 workers that shared 40 cores still went silent and were evicted. That mesh has not run on
+  200 machines since the tolerance for pauses was added.
 - The socket mesh needs hundreds of sequential round trips for each experiment. 168 workers on 16 one-core hosts were no faster than 8
   workers with 3 slots on 8 hosts.
