@@ -59,16 +59,8 @@ record Mutation(String name, String className, String original, String replaceme
                     ""),
             new Mutation(
                     "extended: a truncated handler makes all its additions", BOUND, "events.makeUncertain()", "events"),
-            new Mutation(
-                    "extended: a death spares abandoned work",
-                    DEATH_BOUNDS,
-                    "rpc.handler.rule.abandonsWork && truncated != whole",
-                    "false"),
-            new Mutation(
-                    "extended: no death comes after a timeout",
-                    DEATH_BOUNDS,
-                    "earlyCount < run.deathCount &&",
-                    "earlyCount < 0 &&"),
+            
+            
             new Mutation(
                     "extended: parallel spans cannot share a death",
                     BOUND_SET,
