@@ -79,6 +79,6 @@ without the death reaches the same hypothesis. With a latency of 0 that is false
 reaches that state. Such a graph now gets no bounds, and `TiedDeathTest` holds the case. Comparing the bounds with single runs, as `BoundCoverageCheck` does, found it.
 
 `MutationCheck --only '^extended'` lists the mutations that the differential cases detect. Two mutations of the bounds survived 1,500 cases and are not listed:
-sparing abandoned work, which `DeathMeshTest` detects, and allowing no death after a timeout, LATE. Another, which drops the hypotheses before a death, survived 4,000
+sparing abandoned work, which `DeathMeshTest` detects, and allowing no death after a timeout, which `DeathProgramTest` detects. Another, which drops the hypotheses before a death, survived 4,000
 differential cases, probably because smaller sets teach those states first. It is not in that list; `MidRunDerivationTest`, which learns
 from tombstones first, fails on it.

@@ -59,8 +59,6 @@ record Mutation(String name, String className, String original, String replaceme
                     ""),
             new Mutation(
                     "extended: a truncated handler makes all its additions", BOUND, "events.makeUncertain()", "events"),
-            
-            
             new Mutation(
                     "extended: parallel spans cannot share a death",
                     BOUND_SET,
