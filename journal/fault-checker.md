@@ -70,7 +70,7 @@ experiment budget still runs what is open (77 became 161), which hid a loss afte
 | One machine, `check-all`: 6 runs with every repair, the embedded run and 8 plants, in 36 minutes | `06bd9b4` | 330 | 322,124 | passed |
 | One machine, at a load average of up to 220 | `7eba7cd` | 53 | 49,415 | passed |
 | 5 coordinators and 16 workers on 22 machines, 130 campaigns, 6 of them on the 180-service mesh | `8136920` | 24 | 88,772 | passed |
-| One machine, every scenario on 3 and on 5 coordinators, and the embedded run | `8136920` | 110 |  | passed |
+| One machine, every scenario on 3 and on 5 coordinators, and the embedded run | `8136920` | 110 | 108,143 | passed |
 
 Faults are lines of the fault log, so a three-way partition counts twice and a rollback once. No run of the real system showed a lost or
 doubly counted result, a wrong answer or a verdict while degraded.
