@@ -46,3 +46,6 @@ not 160, gave 7.5 and 9.2 s with 16 jobs.
 The first version added the hash of the decisions to that of the budget, and both were `Keys.combine(n, 0)`. So "variable 0 is on, budget 2" had
 the key of "variable 1 is on, budget 1", and 2 of 2,000 differential cases lost failing sets. A further mixing step had hidden that symmetry, and I had removed it so
 that no decision would hash to 0. The parts of the key are now nested.
+
+The route map must join the costs of all the ways into a handler. No differential case notices if it keeps only the cheapest, because in a mesh
+the ways into a handler are retries of one call, whose costs nest. `SharedHandlerTest` has two callers that share a handler.

@@ -74,11 +74,6 @@ record Mutation(String name, String className, String original, String replaceme
                     "lineage.graph.SharedRuleCache",
                     "entry.revision == rule.revision",
                     "(entry.revision == rule.revision || entry.value instanceof Object[])"),
-            new Mutation(
-                    "a rule is reached only at the cost of its cheapest route",
-                    "solver.guarded.RouteMap",
-                    "first.costs().union(second.costs(), size)",
-                    "cheaper.costs()"),
             new Mutation("extended: a dead instance goes on sending", DEATHS, "step.startMs() <= deathMs", "true"),
             new Mutation(
                     "derivation ignores rpc durations", DERIVER, "run.durationMs + 2 * latencyMs > timeoutMs", "false"),
