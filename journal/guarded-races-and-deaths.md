@@ -69,7 +69,7 @@ derivation, and to build a join's witness from those.
 ## Checks
 
 `DifferentialRun --extended --first-seed 100000 --count 20000` at 9b84d5f gives the oracle's sets in 19,999 cases. Seed 117049 fell back needlessly: a witness held a
-death that truncated the child of an opaque span, which its hypothesis needed whole. Subsets of such a witness now run first. One of 1,996 opaque cases of
+death that truncated the child of an opaque span, which its hypothesis needed whole. Subsets of such a witness now run first, and at 1f2434b all 20,000 agree. One of 1,996 opaque cases of
 `DeathMeshTest`, seed 950875, still falls back in this way, with the right answer. 1,775 of the 20,000 cases end in the whole-run
 search, because their targets are unstructured, opaque at a death, or opaque only sometimes. An earlier run found that a pack with
 incomplete evidence was proposed again in every round, which forced a needless fall-back in about 0.15% of the cases.
