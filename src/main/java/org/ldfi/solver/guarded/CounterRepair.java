@@ -43,7 +43,7 @@ final class CounterRepair {
     final int classIndex;
 
     private final Workspace workspace;
-    private final Function<Counter, List<Placement>> plannedAdditions;
+    private final Function<Counter, List<TimedPlan>> plannedAdditions;
     private final Job job;
     private final long hypothesisKey;
     private final Set<TestResult> assumptions;
@@ -55,7 +55,7 @@ final class CounterRepair {
 
     CounterRepair(
             Workspace workspace,
-            Function<Counter, List<Placement>> plannedAdditions,
+            Function<Counter, List<TimedPlan>> plannedAdditions,
             Job job,
             long hypothesisKey,
             List<TestResult> assumptions) {
@@ -142,7 +142,7 @@ final class CounterRepair {
         } else {
             plannedAdditions.apply(test.counter).stream()
                     .filter(addition -> addition.timeMs() < beforeMs)
-                    .map(Placement::faults)
+                    .map(TimedPlan::faults)
                     .filter(move -> !faults.containsAll(move))
                     .limit(ADDITION_ROUTES_PER_STEP)
                     .forEach(moves::add);

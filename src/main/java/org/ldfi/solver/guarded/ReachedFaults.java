@@ -19,14 +19,14 @@ final class ReachedFaults {
     private final Scenario scenario;
     private final SiteTree sites;
     private final Site top;
-    private final @Nullable List<Counter> victims;
+    private final @Nullable List<Counter> selectedDeaths;
     private final IntSet faults = new IntLinkedOpenHashSet();
 
-    private ReachedFaults(Scenario scenario, Site top, @Nullable List<Counter> victims) {
+    private ReachedFaults(Scenario scenario, Site top, @Nullable List<Counter> selectedDeaths) {
         this.scenario = scenario;
         sites = scenario.getSites();
         this.top = top;
-        this.victims = victims;
+        this.selectedDeaths = selectedDeaths;
     }
 
     /** Returns the faults at or below {@code top}. */
@@ -34,13 +34,13 @@ final class ReachedFaults {
         return new ReachedFaults(scenario, top, null).listFaults(run);
     }
 
-    /** Returns the crashes in mid-run of the instances with the death counters {@code victims}. */
-    static IntList listDeaths(Scenario scenario, Derivation run, List<Counter> victims) {
-        return new ReachedFaults(scenario, scenario.getSites().getRoot(), victims).listFaults(run);
+    /** Returns the crashes in mid-run of the instances with the death counters {@code selectedDeaths}. */
+    static IntList listDeaths(Scenario scenario, Derivation run, List<Counter> selectedDeaths) {
+        return new ReachedFaults(scenario, scenario.getSites().getRoot(), selectedDeaths).listFaults(run);
     }
 
     private IntList listFaults(Derivation run) {
-        collectFaults(run, sites.getRoot(), top == sites.getRoot(), victims == null);
+        collectFaults(run, sites.getRoot(), top == sites.getRoot(), selectedDeaths == null);
         return new IntArrayList(faults);
     }
 
@@ -55,7 +55,9 @@ final class ReachedFaults {
                     && listsDeaths) {
                 addFault(sites.getChild(site, internal.stepNameId).getFault(Site.CRASH_AT_START));
             }
-            if (listsDeaths || !(step.child() instanceof Child.Internal internal) || callsVictim(internal.rule)) {
+            if (listsDeaths
+                    || !(step.child() instanceof Child.Internal internal)
+                    || callsSelectedInstance(internal.rule)) {
                 collectFaults(step.run(), site, isBelowTop, listsDeaths);
             }
         }
@@ -63,8 +65,8 @@ final class ReachedFaults {
 
     private void visitAttempt(Child.Rpc rpc, Derivation run, Site site, boolean isCallerBelowTop) {
         boolean isBelowTop = isCallerBelowTop || top.contains(site);
-        boolean listsDeaths = victims == null || victims.contains(rpc.deaths);
-        if (isBelowTop && victims == null) {
+        boolean listsDeaths = selectedDeaths == null || selectedDeaths.contains(rpc.deaths);
+        if (isBelowTop && selectedDeaths == null) {
             for (int fault : rpc.refusingFaults) {
                 addFault(fault);
             }
@@ -85,8 +87,8 @@ final class ReachedFaults {
         }
     }
 
-    private boolean callsVictim(Rule rule) {
-        return victims == null || victims.stream().anyMatch(deaths -> rule.hasVariable(deaths.variable));
+    private boolean callsSelectedInstance(Rule rule) {
+        return selectedDeaths == null || selectedDeaths.stream().anyMatch(deaths -> rule.hasVariable(deaths.variable));
     }
 
     private void addFault(int fault) {

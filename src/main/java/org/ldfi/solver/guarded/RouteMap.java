@@ -92,12 +92,12 @@ final class RouteMap {
     private void visitRule(Workspace workspace, Entry entry) {
         Rule rule = entry.rule();
         RuleSummary summary = RuleSummary.summarizeRule(workspace, rule, entry.route().site, entry.context(), size);
-        for (RuleSummary.Opening opening : summary.hypotheses()) {
-            if (entry.costs().combine(opening.costs(), size).isPossible()) {
-                proposals.add(new Proposal(rule, opening.key(), entry.route().extend(opening.cheapest(), null)));
+        for (RuleSummary.OpenHypothesis hypothesis : summary.hypotheses()) {
+            if (entry.costs().combine(hypothesis.costs(), size).isPossible()) {
+                proposals.add(new Proposal(rule, hypothesis.key(), entry.route().extend(hypothesis.cheapest(), null)));
                 hypothesisKeysByRule
                         .computeIfAbsent(rule, absent -> new LongLinkedOpenHashSet(2))
-                        .add(opening.key());
+                        .add(hypothesis.key());
             }
         }
         for (RuleSummary.Start start : summary.starts()) {

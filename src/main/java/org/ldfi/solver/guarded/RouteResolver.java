@@ -52,9 +52,9 @@ final class RouteResolver {
         return resolveLeg(route.lastLeg, variant, plans.computeIfAbsent(variant, absent -> new IdentityHashMap<>()));
     }
 
-    Placement placeRoute(Route route) {
+    TimedPlan resolveTimedPlan(Route route) {
         Plan plan = resolveRoute(route, Variant.DIRECT);
-        return new Placement(workspace.sites.importSite(route.site), route.timeMs, plan.faults, plan.assumptions);
+        return new TimedPlan(workspace.sites.importSite(route.site), route.timeMs, plan.faults, plan.assumptions);
     }
 
     private Plan resolveLeg(Route.@Nullable Leg leg, Variant variant, Map<Route.Leg, Plan> resolved) {

@@ -12,12 +12,12 @@ import org.ldfi.solver.guarded.bounds.BoundEvaluator;
 import org.ldfi.solver.guarded.bounds.Costs;
 
 /** The ways in which a rule's own states come to start each child and to reach each hypothesis. It is immutable. */
-record RuleSummary(List<Start> starts, List<Opening> hypotheses) {
+record RuleSummary(List<Start> starts, List<OpenHypothesis> hypotheses) {
     /** {@code context} is that of the child. */
     record Start(Child child, long context, Bound cheapest, Costs costs) {}
 
     /** {@code key} is that of the hypothesis. */
-    record Opening(long key, Bound cheapest, Costs costs) {}
+    record OpenHypothesis(long key, Bound cheapest, Costs costs) {}
 
     private record ChildKey(Child child, long context) {}
 
@@ -36,7 +36,7 @@ record RuleSummary(List<Start> starts, List<Opening> hypotheses) {
 
     private static RuleSummary inspectRule(Workspace workspace, Rule rule, Site site, long context, int budget) {
         Map<ChildKey, Start> starts = new LinkedHashMap<>();
-        List<Opening> hypotheses = new ArrayList<>();
+        List<OpenHypothesis> hypotheses = new ArrayList<>();
         workspace.evaluator.inspectRule(rule, site, context, budget, new BoundEvaluator.Listener() {
             @Override
             public void onChild(Child child, long childContext, Bound[] prefix) {
@@ -54,7 +54,7 @@ record RuleSummary(List<Start> starts, List<Opening> hypotheses) {
 
             @Override
             public void onHypothesis(long key, Bound[] bounds) {
-                hypotheses.add(new Opening(key, findCheapest(bounds), Costs.of(bounds, budget)));
+                hypotheses.add(new OpenHypothesis(key, findCheapest(bounds), Costs.of(bounds, budget)));
             }
         });
         return new RuleSummary(List.copyOf(starts.values()), List.copyOf(hypotheses));

@@ -34,7 +34,7 @@ final class WitnessPlanner {
     private final RouteMap routes;
 
     private final RouteResolver resolver;
-    private final Map<Counter, List<Placement>> additionsByCounter = new HashMap<>();
+    private final Map<Counter, List<TimedPlan>> additionsByCounter = new HashMap<>();
 
     WitnessPlanner(Workspace workspace, Job job, RouteMap routes) {
         this.workspace = workspace;
@@ -117,8 +117,8 @@ final class WitnessPlanner {
      * earlier attempt can repeat the additions. The enclosing calls are used from the innermost one outward.
      */
     private @Nullable CounterRepair tryInRetries(long key, Route route) {
-        Placement target = resolver.placeRoute(route);
-        Map<Counter, List<Placement>> additions = new HashMap<>();
+        TimedPlan target = resolver.resolveTimedPlan(route);
+        Map<Counter, List<TimedPlan>> additions = new HashMap<>();
         for (TestResult assumption : target.assumptions()) {
             if (assumption.result() && assumption.test() instanceof Child.CounterTest test) {
                 additions.computeIfAbsent(test.counter, counter -> new ArrayList<>(listAdditions(counter)));
@@ -128,13 +128,13 @@ final class WitnessPlanner {
         for (Route.HandlerRoute caller = route.caller;
                 caller != null && !additions.isEmpty() && witness == null;
                 caller = caller.route().caller) {
-            Placement first = resolver.placeRoute(caller.route());
-            List<Placement> retries = routes.getRetryRoutes(caller.rule()).stream()
+            TimedPlan first = resolver.resolveTimedPlan(caller.route());
+            List<TimedPlan> retries = routes.getRetryRoutes(caller.rule()).stream()
                     .filter(retry -> retry.timeMs > first.timeMs())
-                    .map(resolver::placeRoute)
+                    .map(resolver::resolveTimedPlan)
                     .toList();
             if (!retries.isEmpty()) {
-                additions.values().forEach(placements -> repeatAdditions(placements, first, retries));
+                additions.values().forEach(plans -> repeatAdditions(plans, first, retries));
                 target = target.moveInto(first, retries.get(retries.size() - 1), workspace.sites);
                 witness = tryFaults(
                         key,
@@ -146,28 +146,28 @@ final class WitnessPlanner {
         return witness;
     }
 
-    private void repeatAdditions(List<Placement> additions, Placement first, List<Placement> retries) {
-        List<Placement> enclosed = additions.stream()
+    private void repeatAdditions(List<TimedPlan> additions, TimedPlan first, List<TimedPlan> retries) {
+        List<TimedPlan> enclosed = additions.stream()
                 .filter(addition -> first.site().contains(addition.site()))
                 .limit(MAX_REPEATED_ADDITIONS)
                 .toList();
-        for (Placement retry : retries) {
+        for (TimedPlan retry : retries) {
             enclosed.forEach(addition -> additions.add(addition.moveInto(first, retry, workspace.sites)));
         }
-        additions.sort(Comparator.comparingLong(Placement::timeMs));
+        additions.sort(Comparator.comparingLong(TimedPlan::timeMs));
     }
 
     /** Returns plans for the additions to {@code counter}, earliest first. */
-    private List<Placement> listAdditions(Counter counter) {
+    private List<TimedPlan> listAdditions(Counter counter) {
         return additionsByCounter.computeIfAbsent(
                 counter,
                 absent -> routes.getAdditionRoutes(counter).stream()
-                        .map(resolver::placeRoute)
+                        .map(resolver::resolveTimedPlan)
                         .toList());
     }
 
     private @Nullable CounterRepair tryFaults(
-            long key, IntList faults, List<TestResult> assumptions, Function<Counter, List<Placement>> additions) {
+            long key, IntList faults, List<TestResult> assumptions, Function<Counter, List<TimedPlan>> additions) {
         CounterRepair repair = new CounterRepair(workspace, additions, job, key, assumptions);
         return repair.injectWitness(faults) ? repair : null;
     }

@@ -12,17 +12,17 @@ import org.ldfi.solver.guarded.bounds.TestResult;
  *
  * @param assumptions the test results that the plan needs
  */
-record Placement(Site site, long timeMs, IntList faults, List<TestResult> assumptions) {
+record TimedPlan(Site site, long timeMs, IntList faults, List<TestResult> assumptions) {
     /**
      * Returns the same plan in another run of an enclosing handler.
      *
      * @param first reaches the run that this plan lies in
      * @param retry reaches the other run
      */
-    Placement moveInto(Placement first, Placement retry, SiteTree sites) {
+    TimedPlan moveInto(TimedPlan first, TimedPlan retry, SiteTree sites) {
         IntList moved =
                 IntArrayList.toList(faults.intStream().map(fault -> sites.moveFault(fault, first.site, retry.site)));
-        return new Placement(
+        return new TimedPlan(
                 sites.moveSite(site, first.site, retry.site),
                 timeMs - first.timeMs + retry.timeMs,
                 Route.unionFaults(retry.faults, moved),
