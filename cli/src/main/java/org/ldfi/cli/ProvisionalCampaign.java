@@ -23,6 +23,7 @@ final class ProvisionalCampaign {
 
     private final @Nullable ProvisionalAnswers answers;
     private final PrintWriter err;
+    private final long startNanos = System.nanoTime();
 
     /** Ends a search whose answers are invalid. */
     private static final class InvalidatedException extends RuntimeException {
@@ -75,6 +76,14 @@ final class ProvisionalCampaign {
             checkInvalidation(answers == null ? null : answers.awaitConfirmation(this::announceWait));
         } catch (TargetException e) {
             throw new IncompleteException("the wait for late work failed: " + e.getMessage());
+        }
+    }
+
+    /** Prints the wall time if answers are provisional, because the result's duration covers only the last search. */
+    void printTotalTime() {
+        if (answers != null) {
+            err.println("Total time, including restarted searches and waits for late work: "
+                    + Formats.formatDuration((System.nanoTime() - startNanos) / 1e6) + ".");
         }
     }
 

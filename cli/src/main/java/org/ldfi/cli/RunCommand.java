@@ -94,6 +94,7 @@ final class RunCommand extends Subcommand {
                         }
                     });
                 }
+                provisional.printTotalTime();
                 return outputOptions.publishResult(directory, getOut());
             }
         }

@@ -19,9 +19,9 @@ public final class CauseSentence {
     private static final String COUNT_AT_LEAST = "final count at least ";
     private static final String COUNT_BELOW = "final count below ";
 
-    /** A reason that a failed call does not explain: the response of real services is no error, but violates {@code expect}. */
-    private static final Pattern UNEXPECTED_RESPONSE =
-            Pattern.compile("the response (has status [123]|does not contain)");
+    /** Matches a reason that a failed call does not explain: a non-error response that violates {@code expect}, or a step number. */
+    private static final Pattern UNEXPLAINED_REASON =
+            Pattern.compile("the response (has status [123]|does not contain)|.* in step [0-9]+ of [0-9]+");
 
     private CauseSentence() {}
 
@@ -35,7 +35,7 @@ public final class CauseSentence {
     public static String describeCause(FindingRecord finding) {
         String consequence = finding.kind() == Outcome.MISSING_EVIDENCE ? ", so the run cannot be judged." : ".";
         String effect = describeEffect(finding);
-        if (UNEXPECTED_RESPONSE.matcher(finding.reason()).lookingAt() && !effect.contains(finding.reason())) {
+        if (UNEXPLAINED_REASON.matcher(finding.reason()).lookingAt() && !effect.contains(finding.reason())) {
             effect += ", and the request fails (" + finding.reason() + ")";
         }
         return describeFaults(finding.faults()) + ", " + effect + consequence;

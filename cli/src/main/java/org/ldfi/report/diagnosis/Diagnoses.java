@@ -11,6 +11,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Request;
@@ -79,8 +81,9 @@ public final class Diagnoses {
                             + " nondeterministic.");
         }
         List<String> limitations = new ArrayList<>();
-        if (!failingRoot.collectFaults().equals(finding.faults())) {
-            limitations.add("The evidence lacks the span at which one of the faults was injected.");
+        FaultSet tracedFaults = failingRoot.collectFaults();
+        if (!tracedFaults.equals(finding.faults())) {
+            limitations.add(describeUntracedFaults(finding, failing, tracedFaults));
         }
         if (failingRoot.span().getResult().equals(Results.PASS)) {
             limitations.add("The spans show a pass, but incomplete evidence counts as a failure.");
@@ -104,6 +107,19 @@ public final class Diagnoses {
         return judgement != null
                 && StoreJson.formatDigest(judgement.evidenceDigest()).equals(finding.evidenceDigest())
                 && (judgement.notes() == null || judgement.reason().equals(finding.reason()));
+    }
+
+    /** The proxies of real services record no refused connection, so a crash without a span is expected there. */
+    private static String describeUntracedFaults(FindingRecord finding, Trace failing, FaultSet tracedFaults) {
+        List<Fault> untracedFaults = finding.faults().faults().stream()
+                .filter(fault -> !tracedFaults.contains(fault))
+                .toList();
+        boolean isRealTime = Objects.requireNonNull(failing.judgement()).notes() != null;
+        return isRealTime && untracedFaults.stream().allMatch(fault -> fault.kind() == FaultKind.CRASH)
+                ? "The trace shows no attempt on "
+                        + untracedFaults.stream().map(Fault::subject).collect(Collectors.joining(", "))
+                        + ", because refused connections are not recorded."
+                : "The evidence lacks the span at which one of the faults was injected.";
     }
 
     private static @Nullable Experiment selectPassingExperiment(

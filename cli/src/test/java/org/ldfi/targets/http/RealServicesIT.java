@@ -232,6 +232,13 @@ class RealServicesIT {
                         .out())
                 .contains("1 new");
         assertThat(readResult("out").findings().get(0).reason()).endsWith("only one replica of store was tried");
+        assertThat(runLdfi(
+                                "replay",
+                                directory.resolve("out --fixed"),
+                                readResult("out --fixed").findings().get(0).id())
+                        .out())
+                .containsIgnoringWhitespaces("no attempt on store.1, because refused connections are not recorded")
+                .doesNotContain("lacks the span");
     }
 
     @Test
@@ -346,6 +353,30 @@ class RealServicesIT {
                         .out())
                 .containsIgnoringWhitespaces(
                         "store.get.item fails, and the request fails (the response has status 200)");
+    }
+
+    @Test
+    void aFindingNamesTheFailedStepAndTheCampaignPrintsItsTotalTime() throws IOException {
+        Path file = writeServices(formatService("front", "round_robin", 1) + formatService("store", "leaf", 1));
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replaceFirst(
+                                "request: (.*)",
+                                "request: [{service: store, path: /item}, $1, {service: store, path: /item}]"));
+
+        CommandResult result = runLdfi(
+                        "run",
+                        "--services",
+                        file,
+                        "--max-faults=1",
+                        "--fault-kinds=error",
+                        "--output",
+                        directory.resolve("out"))
+                .assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(result.out()).containsIgnoringWhitespaces("the response has status 500 in step 2 of 3");
+        assertThat(result.err()).contains("Total time, including restarted searches and waits for late work: ");
     }
 
     @Test

@@ -40,7 +40,14 @@ record Observation(
      * @param result the result of the root span, or null if the run cannot be judged
      * @param remedy what to do if a run without faults fails in this way
      */
-    record Failure(@Nullable String result, String reason, String remedy) {}
+    record Failure(@Nullable String result, String reason, String remedy) {
+        /** Appends the 1-based {@code stepNumber} to the reason, unless {@code stepCount} is 1. */
+        Failure withStep(int stepNumber, int stepCount) {
+            return stepCount == 1
+                    ? this
+                    : new Failure(result, reason + " in step " + stepNumber + " of " + stepCount, remedy);
+        }
+    }
 
     Observation withFailure(Failure newFailure) {
         return new Observation(
@@ -55,7 +62,7 @@ record Observation(
     /** Returns whether the run has an unexplained timeout or a closed connection, which a late message can cause. */
     boolean hasDelaySymptom() {
         return slowPath != null
-                || (failure != null && failure.reason().equals(StepClient.CONNECTION_CLOSED))
+                || (failure != null && failure.reason().startsWith(StepClient.CONNECTION_CLOSED))
                 || streamCalls().anyMatch(call -> call.result().equals(Results.CLOSED));
     }
 

@@ -253,6 +253,9 @@ final class RunExecutor {
         }
         Response last = responses.get(responses.size() - 1);
         failure = failure == null ? check.checkBody(last) : failure;
+        failure = failure == null
+                ? null
+                : failure.withStep(responses.size(), file.steps().size());
         long durationNanos = System.nanoTime() - startNanos;
         // A failed response is final, so its run does not wait for late work.
         Duration settleTime = failure == null
