@@ -28,16 +28,12 @@ record Call(
         String request,
         String response,
         List<Call> children) {
-    static Call of(CallRecord record) {
-        return of(record, record.callName(), record.children());
-    }
 
-    /** Returns the attempt {@code record} under the name {@code callName}, with {@code children} as its handler's calls. */
-    static Call of(CallRecord record, String callName, List<CallRecord> children) {
+    static Call of(CallRecord record) {
         Message response = record.response();
         return new Call(
                 record.path(),
-                callName,
+                record.callName(),
                 record.instance(),
                 record.callerInstance(),
                 record.result(),
@@ -45,15 +41,10 @@ record Call(
                 record.startNanos(),
                 record.endNanos(),
                 record.handlerEndNanos(),
-                maskRequest(record.request()),
+                VaryingText.maskText(record.request().target()) + " "
+                        + MessageMasks.maskBody(record.request().body().toByteArray()),
                 response == null ? "" : MessageMasks.maskBody(response.body().toByteArray()),
-                children.stream().map(Call::of).toList());
-    }
-
-    /** Returns the {@link #request} of an attempt that sent {@code request}. */
-    static String maskRequest(Message request) {
-        return VaryingText.maskText(request.target()) + " "
-                + MessageMasks.maskBody(request.body().toByteArray());
+                record.children().stream().map(Call::of).toList());
     }
 
     /** Returns the last segment of the path: the call's name and the attempt's number. */

@@ -49,28 +49,6 @@ final class EvidenceBuilder {
                 passed, failure == null ? null : failure.reason(), null, false, false, builder.spans, null, notes);
     }
 
-    /** Returns the evidence of a probe that invoked only the handler of {@code call}. */
-    static Evidence buildHandlerEvidence(Call call, MessageMasks masks) {
-        EvidenceBuilder builder = new EvidenceBuilder(masks, List.of());
-        builder.addHandler(
-                Span.NO_PARENT, "handler", Objects.requireNonNullElse(call.handlerResult(), call.result()), call);
-        return new Evidence(null, null, null, false, false, builder.spans, null, RunNotes.NONE);
-    }
-
-    /** Returns {@code evidence} with the note that a command checks the outcome. */
-    static Evidence markCheckCommand(Evidence evidence) {
-        RunNotes notes = Objects.requireNonNull(evidence.notes());
-        return new Evidence(
-                evidence.passed(),
-                evidence.reason(),
-                null,
-                false,
-                false,
-                evidence.spans(),
-                evidence.nondeterminism(),
-                new RunNotes(notes.remarks(), notes.otherPoints(), notes.flakiness(), true));
-    }
-
     /** Returns the injection points that {@code run} reached. */
     static Set<Fault> collectPoints(Experiment experiment, Observation run, MessageMasks masks) {
         TraceNode root = EvidenceChecker.checkEvidence(experiment, buildEvidence(run, masks, List.of(), RunNotes.NONE))

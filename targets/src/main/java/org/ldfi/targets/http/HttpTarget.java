@@ -1,23 +1,16 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
-import org.ldfi.model.Probe;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.ProvisionalAnswers;
@@ -27,8 +20,6 @@ import org.ldfi.targets.ProvisionalAnswers;
  * {@link #deferLateWork}, answers are provisional and come at once. Thread-safe.
  */
 final class HttpTarget implements Target, ProvisionalAnswers {
-    /** Marks a journal whose search ran probes. They cannot be run again one by one, as its experiments can. */
-    private static final String PROBE_MARKER_SUFFIX = ".probes";
 
     private static final String CODE_PIN_FILE = "code-checksums.json";
 
@@ -37,11 +28,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     private final AtomicReference<@Nullable String> codeChange = new AtomicReference<>();
     private final ExperimentJudge judge;
     private final LateWorkWatch watch;
-    private final ProbeRunner probeRunner;
-    private final AtomicLong probeWindowEndNanos = new AtomicLong(System.nanoTime());
-    private final AtomicBoolean hasInheritedProbes = new AtomicBoolean();
-    private volatile @Nullable Path probeMarker;
-    private volatile boolean hasVaryingBaseline;
     private volatile boolean isDeferred;
     private volatile @Nullable String buildId;
     private volatile @Nullable ExperimentJournal journal;
@@ -56,7 +42,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         this.codePin = new CodePin(bed.file);
         this.judge = new ExperimentJudge(bed, this::recordUnwatched);
         this.watch = new LateWorkWatch(bed);
-        this.probeRunner = new ProbeRunner(bed, judge);
     }
 
     void deferLateWork() {
@@ -70,52 +55,11 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             while (true) {
                 Knowledge knowledge = bed.getKnowledge();
                 Evidence evidence = judge.judgeExperiment(experiment);
-                Baseline baseline = experiment.faults().size() == 0
-                        ? bed.getKnowledge().getBaselineSlot(experiment).baseline
-                        : null;
-                if (baseline != null && !baseline.isUniform(true)) {
-                    hasVaryingBaseline = true;
-                }
                 if (isDeferred || isFinal(evidence) || watch.awaitWindow(knowledge, remaining -> {})) {
                     readBuildId(experiment.faults().size() == 0);
-                    return addBuildId(
-                            bed.file.expectation().command() == null
-                                    ? evidence
-                                    : EvidenceBuilder.markCheckCommand(evidence));
+                    return addBuildId(evidence);
                 }
             }
-        });
-    }
-
-    /** No model expresses late work, a first request that differs from later ones, or replicas that take turns. */
-    @Override
-    public boolean offersProbes() {
-        return ProbeRunner.canRunProbes(bed.file) && !hasVaryingBaseline && bed.settleTimes.getVersion() == 0;
-    }
-
-    @Override
-    public Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {
-        if (!offersProbes()) {
-            return Optional.empty();
-        }
-        return performAction(() -> {
-            List<Evidence> traces = probeRunner.runProbe(probe);
-            Duration window = bed.file.timing().lateWindow();
-            if (!window.isZero() && probe.sessions().stream().anyMatch(ProbeRunner::isCoverage)) {
-                probeWindowEndNanos.accumulateAndGet(System.nanoTime() + window.toNanos(), Math::max);
-                Path marker = probeMarker;
-                if (marker != null && !Files.exists(marker)) {
-                    Files.writeString(marker, "\n", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-                }
-                if (!isDeferred) {
-                    TimeUnit.NANOSECONDS.sleep(window.toNanos());
-                    watch.awaitWindow(bed.getKnowledge(), remaining -> {});
-                }
-            }
-            readBuildId(false);
-            return offersProbes()
-                    ? Optional.of(traces.stream().map(this::addBuildId).toList())
-                    : Optional.empty();
         });
     }
 
@@ -127,9 +71,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         if (inheritedExperiments.isEmpty()) {
             pollInvalidation();
         }
-        Path marker = file.resolveSibling(file.getFileName() + PROBE_MARKER_SUFFIX);
-        hasInheritedProbes.set(Files.exists(marker));
-        probeMarker = marker;
         codeChange.set(codePin.pinCode(file.resolveSibling(CODE_PIN_FILE)));
     }
 
@@ -142,9 +83,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         change = change == null ? background : change;
         String reduction = bed.pool.pollChange();
         change = reduction == null ? change : reduction;
-        if (hasInheritedProbes.getAndSet(false)) {
-            change = "it was interrupted before the late work of its probes had been awaited";
-        }
         String changedCode = codeChange.getAndSet(null);
         change = changedCode == null ? change : changedCode;
         if (change == null && name == null) {
@@ -161,7 +99,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             LateWorkWatch.runInParallel(inheritedExperiments.stream()
                     .<Callable<Boolean>>map(experiment -> () -> isFinal(judge.judgeExperiment(experiment)))
                     .toList());
-            TimeUnit.NANOSECONDS.sleep(probeWindowEndNanos.get() - System.nanoTime());
+
             return true;
         });
         while (true) {
@@ -171,10 +109,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                     || performAction(
                             () -> watch.awaitWindow(knowledge, onWait) && bed.interference.verifyAnswers(knowledge))) {
                 codePin.checkUnchanged();
-                Path marker = probeMarker;
-                if (invalidation == null && marker != null) {
-                    performAction(() -> Files.deleteIfExists(marker));
-                }
+
                 return invalidation;
             }
         }

@@ -1,13 +1,11 @@
 package org.ldfi.targets.http;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -28,7 +26,6 @@ final class SettleTimes {
     private final ServicesFile.Timing timing;
     private final Map<Set<String>, Duration> timesByFaultedServices = new HashMap<>();
     private final Set<String> ignoredRunIds = new HashSet<>();
-    private final Map<String, List<LateCall>> heldCallsByRunId = new HashMap<>();
     private final AtomicInteger version = new AtomicInteger();
     private @Nullable String change;
 
@@ -55,27 +52,9 @@ final class SettleTimes {
         ignoredRunIds.add(runId);
     }
 
-    /** Postpones the late calls of a run until {@link #releaseRun} says whether an answer relies on it. */
-    synchronized void holdRun(String runId) {
-        heldCallsByRunId.put(runId, new ArrayList<>());
-    }
-
-    synchronized void releaseRun(String runId, boolean isReliedOn) {
-        List<LateCall> calls = Objects.requireNonNull(heldCallsByRunId.remove(runId));
-        if (isReliedOn) {
-            addLateCalls(calls);
-        } else {
-            ignoreRun(runId);
-        }
-    }
-
     synchronized void addLateCalls(List<LateCall> calls) {
         for (LateCall call : calls) {
-            List<LateCall> heldCalls = heldCallsByRunId.get(call.runId());
-            if (heldCalls != null) {
-                heldCalls.add(call);
-                continue;
-            }
+
             Duration current = getSettleTime(call.faults());
             if (!call.wasRunIdle()
                     || ignoredRunIds.contains(call.runId())

@@ -73,8 +73,7 @@ final class Attempt {
         this.injection = injection;
         this.request = head == null ? null : new MessageRecorder(head);
         this.startNanos = run.recordEvent();
-        this.isTimeoutExplained =
-                injection.action().causesTimeout || !injection.delay().isZero();
+        this.isTimeoutExplained = injection.action().causesTimeout;
     }
 
     /** Records a part of the request, or of the final response. */

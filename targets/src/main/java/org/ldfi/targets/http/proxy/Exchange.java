@@ -12,9 +12,7 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.FaultKind;
 
 /** The progress of one request and its response. It records both in the attempt, if there is one. */
 final class Exchange {
@@ -110,8 +108,6 @@ final class Exchange {
     FullHttpResponse createAnswer() {
         Attempt attempt = decision.attempt();
         Message received = attempt != null ? attempt.getRequest() : new MessageRecorder(request).toMessage();
-        Function<Message, @Nullable Message> responder = decision.injection().responder();
-        Message answer = responder == null ? null : responder.apply(received);
-        return (answer != null ? answer : Statuses.createError(received, FaultKind.ERROR_STATUS)).toResponse();
+        return Statuses.createError(received, decision.injection().status()).toResponse();
     }
 }

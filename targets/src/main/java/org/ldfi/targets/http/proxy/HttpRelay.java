@@ -49,7 +49,6 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         this.output = new CallerOutput(instance, caller);
         this.isStream = caller instanceof Http2StreamChannel;
         this.injector = new Injector(this);
-        instance.recordProtocol(isStream);
     }
 
     static void connectHttp1(InstanceProxy instance, Channel caller, Channel upstream) {
@@ -233,8 +232,6 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         }
         if (current.action == Injection.Action.ANSWER && current.isRequestEnded && !current.isResponseEnded) {
             injector.writeAnswer(current);
-        } else if (current.action == Injection.Action.RESET && current.isRequestEnded && !current.isResponseEnded) {
-            injector.writeReset(current);
         }
         return true;
     }

@@ -1,31 +1,19 @@
 package org.ldfi.targets.http.proxy;
 
-import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 
 /**
  * What the proxy does with one attempt.
  *
- * @param responder for {@link Action#ANSWER}: returns the response to a request, or null for status 503
- * @param needsRequestBody whether {@code responder}, or a reset, must wait for the end of a streamed request
- * @param delay how much later than otherwise the caller gets its response or reset
+ * @param status the status with which the proxy answers in place of the instance
  */
-public record Injection(
-        Action action,
-        @Nullable Function<Message, @Nullable Message> responder,
-        boolean needsRequestBody,
-        Duration delay) {
+public record Injection(Action action, int status) {
     static final Injection NONE = of(Action.FORWARD);
-
-    /** Resets an HTTP/1.1 connection after the whole request, so that its record does not depend on packet boundaries. */
-    public static final Injection RESET_AFTER_REQUEST = new Injection(Action.RESET, null, true, Duration.ZERO);
 
     /** The ways in which an attempt can end. */
     public enum Action {
@@ -57,21 +45,7 @@ public record Injection(
     }
 
     public static Injection of(Action action) {
-        return new Injection(action, null, false, Duration.ZERO);
-    }
-
-    /** Returns the injection that answers a complete request with the result of {@code responder}. */
-    public static Injection ofResponder(Function<Message, @Nullable Message> responder) {
-        return new Injection(Action.ANSWER, responder, true, Duration.ZERO);
-    }
-
-    /** Returns the injection that answers with {@code status}. */
-    public static Injection ofStatus(int status) {
-        return new Injection(Action.ANSWER, request -> Statuses.createError(request, status), false, Duration.ZERO);
-    }
-
-    public Injection withDelay(Duration newDelay) {
-        return new Injection(action, responder, needsRequestBody, newDelay);
+        return new Injection(action, FaultKind.ERROR_STATUS);
     }
 
     /**
@@ -99,7 +73,7 @@ public record Injection(
         } else if (isDown) {
             return of(Action.RESET);
         } else if (status.isPresent()) {
-            return ofStatus(status.get());
+            return new Injection(Action.ANSWER, status.get());
         } else if (dropsResponse) {
             return of(Action.DROP_RESPONSE);
         } else if (kinds.contains(FaultKind.CRASH_DURING)) {

@@ -6,8 +6,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.Http2Error;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the injections of one {@link HttpRelay} to what its caller receives. */
@@ -27,10 +25,9 @@ final class Injector {
         prepareOutput(exchange);
         if (exchange.action == Injection.Action.DROP_REQUEST) {
             exchange.isResponseEnded = true;
-        } else if (exchange.action == Injection.Action.RESET
-                && (relay.isStream || !exchange.decision.injection().needsRequestBody())) {
+        } else if (exchange.action == Injection.Action.RESET) {
             writeReset(exchange);
-        } else if (relay.isStream && !exchange.decision.injection().needsRequestBody()) {
+        } else if (relay.isStream) {
             // A streaming caller may wait for the response before it ends its request.
             writeAnswer(exchange);
         } else if (HttpUtil.is100ContinueExpected(exchange.request)) {
@@ -47,16 +44,13 @@ final class Injector {
             return;
         }
         preparedExchange = exchange;
-        Duration delay = exchange.decision.injection().delay();
+
         if (exchange.action.isDrop()) {
             relay.output.discardOutput(run);
         } else if (exchange.action == Injection.Action.HOLD_RESPONSE) {
             relay.output.hold(run);
             exchange.updateAttempt(attempt -> attempt.setAbandonListener(
-                    () -> scheduleIfCurrent(exchange, Duration.ZERO, () -> relay.abandonExchange(exchange))));
-        } else if (!delay.isZero()) {
-            relay.output.hold(run);
-            scheduleIfCurrent(exchange, delay, relay::releaseHeld);
+                    () -> scheduleIfCurrent(exchange, () -> relay.abandonExchange(exchange))));
         }
     }
 
@@ -95,12 +89,12 @@ final class Injector {
         }
     }
 
-    private void scheduleIfCurrent(Exchange exchange, Duration delay, Runnable action) {
+    private void scheduleIfCurrent(Exchange exchange, Runnable action) {
         Runnable task = () -> {
             if (exchange.equals(relay.exchange)) {
                 action.run();
             }
         };
-        relay.instance.eventLoop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+        relay.instance.eventLoop.execute(task);
     }
 }

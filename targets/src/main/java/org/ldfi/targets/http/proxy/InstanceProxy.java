@@ -4,7 +4,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The proxy of one instance. Each connection of a caller has its own connection to the instance, which opens and closes
@@ -34,9 +32,6 @@ final class InstanceProxy {
     final RunRegistry registry;
     final EventLoop eventLoop;
 
-    /** See {@link ProxyServer#detachInstances}. */
-    volatile @Nullable Run detachingRun;
-
     private final Listener listener;
     private final Set<Channel> callers = new HashSet<>();
     private CompletableFuture<Void> lastTransition = CompletableFuture.completedFuture(null);
@@ -44,8 +39,6 @@ final class InstanceProxy {
     private volatile boolean isReady = true;
     private volatile boolean isCrashed;
     private boolean isClosed;
-    private boolean hasHttp1Caller;
-    private boolean hasHttp2Caller;
 
     InstanceProxy(ProxyServer.Route route, RunRegistry registry, EventLoop eventLoop, InetSocketAddress address)
             throws IOException {
@@ -160,32 +153,9 @@ final class InstanceProxy {
         TlsIdentity tls = route.tls();
         if (tls != null && route.protocol() == Protocol.HTTP) {
             new TlsBridge(this, tls, caller).startHandshakes();
-        } else if (hasHttp1Caller && !hasHttp2Caller && closeWithDetachingRun(caller)) {
-            Channel closedUpstream = new EmbeddedChannel();
-            closedUpstream.close();
-            HttpRelay.connectHttp1(this, caller, closedUpstream);
-            caller.pipeline().remove(ProtocolDetector.Buffer.class);
-            caller.config().setAutoRead(true);
         } else {
             connectUpstream(caller, upstream -> new ProtocolDetector(this, caller, upstream).startDetection());
         }
-    }
-
-    /** Returns false if no run detaches the instance. The lock keeps the run from being removed before it has the closer. */
-    private boolean closeWithDetachingRun(Channel caller) {
-        synchronized (registry) {
-            Run run = detachingRun;
-            if (run == null || !run.equals(registry.getExclusiveRun())) {
-                return false;
-            }
-            run.addConnectionCloser(caller::close);
-            return true;
-        }
-    }
-
-    void recordProtocol(boolean isHttp2) {
-        hasHttp2Caller |= isHttp2;
-        hasHttp1Caller |= !isHttp2;
     }
 
     /** Connects to the instance on behalf of {@code caller}, which is reset if that fails. */

@@ -2,16 +2,12 @@ package org.ldfi.targets.http.proxy;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 
@@ -45,45 +41,11 @@ public record Message(
                 .orElse("");
     }
 
-    /**
-     * Returns this message with {@code newText} in the place of each {@code oldText} in its target, headers and body. Both
-     * must be ASCII and of one length, which keeps every length field valid.
-     */
-    public Message replaceText(String oldText, String newText) {
-        String newBody = body.toString(StandardCharsets.ISO_8859_1).replace(oldText, newText);
-        return new Message(
-                method,
-                target.replace(oldText, newText),
-                status,
-                headers.stream()
-                        .map(header ->
-                                Map.entry(header.getKey(), header.getValue().replace(oldText, newText)))
-                        .toList(),
-                ByteString.copyFrom(newBody, StandardCharsets.ISO_8859_1),
-                trailers,
-                isComplete);
-    }
-
-    boolean isHttp2() {
-        return !getHeader(method.isEmpty() ? ":status" : ":method").isEmpty();
-    }
-
     /** Returns this response as one part that a channel can write. */
     FullHttpResponse toResponse() {
         return new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(status),
-                Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer()),
-                createHeaders(headers),
-                createHeaders(trailers));
-    }
-
-    /** Returns this request as one part that a channel can write. */
-    FullHttpRequest toRequest() {
-        return new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1,
-                HttpMethod.valueOf(method),
-                target,
                 Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer()),
                 createHeaders(headers),
                 createHeaders(trailers));

@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -59,28 +57,6 @@ public final class ProxyServer implements AutoCloseable {
      */
     public void setListening(String instance, boolean isListening) {
         getProxy(instance).setReady(isListening);
-    }
-
-    /**
-     * Sends a recorded request to {@code instance} as the next step of {@code run}, in the protocol in which it was
-     * recorded. {@link RunRecord#getClientCalls} has the result.
-     *
-     * @return completes when the response has ended or the connection has closed; cancelling it closes the connection
-     */
-    public CompletableFuture<Void> replayRequest(Run run, String instance, Message request) {
-        return new ReplayClient(getProxy(instance), request, run.beginStep()).sendRequest();
-    }
-
-    /**
-     * Until the exclusive {@code run} is removed, new HTTP/1.1 connections to all but {@code attachedInstances} get no connection
-     * to their instance. That halves the cost of a stubbed call. A request that needs the instance is closed unanswered.
-     */
-    public void detachInstances(Run run, Set<String> attachedInstances) {
-        proxiesByInstance.forEach((instance, proxy) -> {
-            if (!attachedInstances.contains(instance)) {
-                proxy.detachingRun = run;
-            }
-        });
     }
 
     /** Returns whether the proxies have been held up since {@code startNanos}, a value of {@link System#nanoTime}. */

@@ -209,8 +209,7 @@ public final class Run {
     private Attempt beginAttempt(
             @Nullable Attempt parent, String callName, String instance, @Nullable HttpRequest head) {
         String prefix = parent == null || parent.position.path().isEmpty() ? "" : parent.position.path() + "/";
-        String scope = plan.hasConcurrentSteps() && parent != null ? parent.id : prefix;
-        List<Attempt> earlierAttempts = attemptsByCallPath.computeIfAbsent(scope + callName, key -> new ArrayList<>());
+        List<Attempt> earlierAttempts = attemptsByCallPath.computeIfAbsent(prefix + callName, key -> new ArrayList<>());
         if (!earlierAttempts.isEmpty()) {
             earlierAttempts.get(earlierAttempts.size() - 1).notifyAbandoned();
         }
@@ -219,11 +218,8 @@ public final class Run {
                 callName, name, prefix + name, instance, parent == null ? null : parent.position.instance());
         List<Fault> faults = plan.findFaults(position);
         log.firedFaults.addAll(faults);
-        Injection injection = plan.stubs().apply(position.path());
-        if (injection == null) {
-            injection =
-                    Injection.combineFaults(faults, plan.isCrashed(instance) || crashedInstances.contains(instance));
-        }
+        Injection injection =
+                Injection.combineFaults(faults, plan.isCrashed(instance) || crashedInstances.contains(instance));
         Attempt attempt = new Attempt(this, position, injection, head);
         earlierAttempts.add(attempt);
         return addAttempt(attempt, parent == null ? log.orphans : parent.children);

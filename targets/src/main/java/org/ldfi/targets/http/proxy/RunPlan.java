@@ -1,8 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -13,18 +11,8 @@ import org.ldfi.model.FaultSet;
  *
  * @param isExclusive whether the run has the system to itself. Only then does a crashed instance refuse connections.
  *     In a shared run it resets the requests that carry the run's trace id, which makes them visible as attempts
- * @param stubs returns the injection that replaces the faults' for an attempt path, or null to keep theirs
- * @param hasConcurrentSteps whether the client sends equal requests at once, whose calls are numbered separately
  */
-public record RunPlan(
-        FaultSet faults, boolean isExclusive, Function<String, @Nullable Injection> stubs, boolean hasConcurrentSteps) {
-    public RunPlan(FaultSet faults, boolean isExclusive, Function<String, @Nullable Injection> stubs) {
-        this(faults, isExclusive, stubs, false);
-    }
-
-    public RunPlan(FaultSet faults, boolean isExclusive) {
-        this(faults, isExclusive, path -> null);
-    }
+public record RunPlan(FaultSet faults, boolean isExclusive) {
 
     /** Returns whether {@code instance} is down from the start of the run. */
     boolean isCrashed(String instance) {

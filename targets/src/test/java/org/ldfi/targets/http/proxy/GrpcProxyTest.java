@@ -49,7 +49,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.model.FaultSet;
 
 /** A real gRPC client and server on both sides of the proxy. The request's text tells the server what to do. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -168,28 +167,6 @@ class GrpcProxyTest {
         fixture.beginRun("error:offers.Shop.Get@1");
         assertThat(getStatus(callServer("a")).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
         assertThat(callServer("b").get()).isEqualTo("b");
-        expectReplay(fixture.endRun().getCalls().get(1).request());
-    }
-
-    @Test
-    void recordedCallIsReplayedAndAnsweredFromItsRecording() throws Exception {
-        startSystem(null);
-        fixture.beginRun();
-        assertThat(callServer("b").get()).isEqualTo("b");
-        CallRecord recorded = fixture.endRun().getCalls().get(0);
-        fixture.beginRun(
-                new RunPlan(FaultSet.EMPTY, false, path -> Injection.ofResponder(request -> recorded.response())));
-        assertThat(callServer("c").get()).isEqualTo("b");
-        expectReplay(recorded.request());
-    }
-
-    private void expectReplay(Message request) throws Exception {
-        Run probe = fixture.registry.beginRun(new RunPlan(FaultSet.EMPTY, false));
-        fixture.proxies.replayRequest(probe, "offers.0", request).get();
-        assertThat(serverEvents).containsExactly("b", "b");
-        assertThat(probe.getRecord().getClientCalls())
-                .extracting(CallRecord::result)
-                .containsExactly("200");
     }
 
     private void startSystem(TestCertificate tls) throws IOException {

@@ -202,19 +202,6 @@ class Http1FaultsTest {
     }
 
     @Test
-    void stubAnswersFromTheWholeRequestAfterItsDelay() throws Exception {
-        Injection stub = Injection.ofResponder(request -> new Message(
-                        "", "", 201, List.of(Map.entry("Content-Length", "3")), request.body(), List.of(), true))
-                .withDelay(Duration.ofMillis(30));
-        fixture.beginRun(new RunPlan(FaultSet.EMPTY, false, path -> stub));
-        writeText(caller, fixture.formatCall("/by-body").replace("\r\n\r\n", "\r\nContent-Length: 3\r\n\r\nabc"));
-        expectText(caller, "HTTP/1.1 201 Created\r\nContent-Length: 3\r\n\r\nabc");
-        CallRecord call = fixture.run.getRecord().getCalls().get(0);
-        assertThat(call.path()).isEqualTo("store.by-bodyabc@1");
-        assertThat(Duration.ofNanos(call.endNanos() - call.startNanos())).isGreaterThanOrEqualTo(stub.delay());
-    }
-
-    @Test
     void twoFaultsOnOneAttemptActAsOneOfThem() throws Exception {
         List<String> ids = List.of(
                 "drop-request:store.a@1",

@@ -7,7 +7,6 @@ import static org.ldfi.targets.http.proxy.ProxyFixture.describeCalls;
 import static org.ldfi.targets.http.proxy.ProxyFixture.formatRequest;
 import static org.ldfi.targets.http.proxy.ProxyFixture.readContext;
 import static org.ldfi.targets.http.proxy.Sockets.expectEnd;
-import static org.ldfi.targets.http.proxy.Sockets.expectText;
 import static org.ldfi.targets.http.proxy.Sockets.passText;
 import static org.ldfi.targets.http.proxy.Sockets.readHead;
 import static org.ldfi.targets.http.proxy.Sockets.writeText;
@@ -17,7 +16,6 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.model.FaultSet;
 import org.ldfi.model.LimitExceededException;
 
 /** How calls are assigned to runs and to their parents. */
@@ -143,27 +140,6 @@ class RunTest {
         handler = store.acceptCaller();
         readHead(handler);
         passText(handler, caller, OK);
-    }
-
-    @Test
-    void replayedRequestKeepsItsBodyAndForeignTraceStateAndJoinsTheNewRun() throws Exception {
-        fixture.context.merge("tracestate", ",vendor=1", String::concat);
-        writeText(caller, fixture.formatCall("/a").replace("\r\n\r\n", "\r\nContent-Length: 3\r\n\r\nabc"));
-        readHead(handler);
-        expectText(handler, "abc");
-        passText(handler, caller, OK);
-        Message request = fixture.endRun().getCalls().get(0).request();
-
-        Run probe = fixture.registry.beginRun(new RunPlan(FaultSet.EMPTY, false));
-        CompletableFuture<Void> response = fixture.proxies.replayRequest(probe, "store.0", request);
-        Socket replayHandler = store.acceptCaller();
-        assertThat(readContext(replayHandler).get("tracestate")).matches("ldfi=\\w+,vendor=1");
-        expectText(replayHandler, "abc");
-        writeText(replayHandler, OK);
-        response.get();
-        assertThat(probe.getRecord().getClientCalls())
-                .extracting(CallRecord::result)
-                .containsExactly("200");
     }
 
     private void completeCall(String request) throws IOException {
