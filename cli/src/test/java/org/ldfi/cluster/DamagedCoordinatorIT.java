@@ -63,7 +63,7 @@ class DamagedCoordinatorIT {
     @ValueSource(ints = {1, 3})
     void aBitFlipIsRepairedOrWithoutAPeerRefused(int coordinatorCount) throws IOException {
         startCluster(coordinatorCount);
-        for (int seed : BitFlips.listSeeds(1)) {
+        for (int seed : BitFlips.listSeeds(3)) {
             try {
                 runCase(seed);
             } catch (AssertionError | RuntimeException e) {

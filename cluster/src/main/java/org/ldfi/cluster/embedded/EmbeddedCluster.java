@@ -41,7 +41,7 @@ public final class EmbeddedCluster implements AutoCloseable {
      * @throws InputException if another process uses {@code directory}, or its log is corrupt
      */
     public static EmbeddedCluster open(Path directory, int workerCount, TargetProvider targetProvider) {
-        WorkerOptions workerOptions = new WorkerOptions(WORKER_ID, workerCount, Map.of());
+        WorkerOptions workerOptions = new WorkerOptions(WORKER_ID, "", workerCount, Map.of());
         Deque<Closeable> resources = new ArrayDeque<>();
         try {
             resources.push(DirectoryLock.acquire(directory));

@@ -1,7 +1,9 @@
 package org.ldfi.cluster.node;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -44,6 +46,7 @@ public record WorkerNode(
         Files.createDirectories(dataDirectory);
         WorkerOptions options = new WorkerOptions(
                 name,
+                findHostName(),
                 slotCount,
                 Map.of(
                         PID_LABEL,
@@ -82,6 +85,17 @@ public record WorkerNode(
                 }
                 return false;
             }
+        }
+    }
+
+    private static String findHostName() {
+        try {
+            return InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException exception) {
+            LOGGER.warn(
+                    "this machine's name does not resolve, so it cannot be told from other such machines: {}",
+                    exception.getMessage());
+            return "";
         }
     }
 }

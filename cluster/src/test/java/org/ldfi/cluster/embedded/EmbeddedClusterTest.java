@@ -175,7 +175,8 @@ class EmbeddedClusterTest {
         try (EmbeddedCluster cluster = EmbeddedCluster.open(directory, 1, PROVIDER);
                 RecordingWorkerService recorder =
                         new RecordingWorkerService((WorkerService) cluster.getClient(), historyFile);
-                LocalWorker worker = new LocalWorker(new WorkerOptions("recorded", 8, Map.of()), recorder, PROVIDER)) {
+                LocalWorker worker =
+                        new LocalWorker(new WorkerOptions("recorded", "", 8, Map.of()), recorder, PROVIDER)) {
             CampaignClient client = new CampaignClient(cluster.getClient());
             await().until(() -> client.getClusterStatus().getLiveWorkerCount() == 2);
             long id = client.submitCampaign(

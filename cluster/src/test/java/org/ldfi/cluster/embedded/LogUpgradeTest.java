@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.Definitions;
 import org.ldfi.campaign.Meshes;
@@ -36,7 +37,9 @@ import org.ldfi.model.TargetException;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.OutcomeCode;
+import org.ldfi.solver.proto.RunNotesMessage;
 import org.ldfi.solver.proto.TaskMessage;
 
 /** Opens logs whose task ids, answers and observations mean nothing to this build, as after a change of the search. */
@@ -129,6 +132,33 @@ class LogUpgradeTest {
                         .getSummary()
                         .getStopReason())
                 .isEqualTo(StopReason.STOP_REASON_NONDETERMINISTIC);
+    }
+
+    /** Release 0.1.0 wrote no notes, so there only a registered target may be real services. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void passesOnRealServicesAreNotInherited(boolean hasNotes) throws IOException {
+        CampaignDefinition.Builder definition = createDefinition(SearchOptions.Mode.WHOLE_RUN);
+        definition.getTargetBuilder().setIsSelfContained(hasNotes);
+        Ending before = runCampaign("old", definition);
+        writeOtherVersion("new", readEntries("old"), report -> {
+            report.clearControl();
+            JudgementMessage.Builder judgement =
+                    report.getResultBuilder().getRanBuilder().getJudgementBuilder();
+            judgement.setOutcome(OutcomeCode.OUTCOME_PASS).clearCause().clearTargetVersion();
+            if (hasNotes) {
+                judgement.setNotes(RunNotesMessage.getDefaultInstance());
+            }
+        });
+
+        Ending after = runCampaign("new", definition);
+
+        assertThat(after.failingSets()).isNotEmpty().isEqualTo(before.failingSets());
+        assertThat(after.experiments()).doesNotHaveDuplicates();
+        assertThat(after.status().getNoticesList())
+                .singleElement()
+                .asString()
+                .contains("ran " + before.experiments().size() + " experiments; they are no longer counted");
     }
 
     @Test

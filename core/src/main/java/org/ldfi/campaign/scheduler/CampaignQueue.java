@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.state.FailureWitnesses;
 import org.ldfi.campaign.state.TargetChecks;
 import org.ldfi.model.Experiment;
 import org.ldfi.solver.Purpose;
@@ -49,6 +50,7 @@ final class CampaignQueue implements TaskListener {
     int slotLeaseCount;
 
     private final Long2ObjectMap<TaskEntry> entriesByTaskId = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<TaskEntry> entriesByExperimentKey = new Long2ObjectOpenHashMap<>();
     private final NavigableSet<TaskEntry> readyEntries = new TreeSet<>(ORDER);
     private final Set<TaskEntry> leasedEntries = new LinkedHashSet<>();
     /** Tasks that were open before this term, which workers may still hold. */
@@ -81,12 +83,21 @@ final class CampaignQueue implements TaskListener {
     public void onTaskOpened(Task task) {
         TaskEntry entry = new TaskEntry(this, task);
         entriesByTaskId.put(task.id(), entry);
+        if (task instanceof Task.Run run && campaign.needsTargetChecks()) {
+            entry.experimentKey = FailureWitnesses.computeKey(run.experiment());
+            TaskEntry twin = entriesByExperimentKey.put(entry.experimentKey, entry);
+            if (twin != null) {
+                entry.twin = twin;
+                twin.twin = entry;
+            }
+        }
         setReady(entry, true);
     }
 
     @Override
     public void onTaskClosed(Task task) {
         TaskEntry entry = entriesByTaskId.remove(task.id());
+        entriesByExperimentKey.remove(entry.experimentKey, entry);
         entry.closed = true;
         updateEntry(entry);
     }

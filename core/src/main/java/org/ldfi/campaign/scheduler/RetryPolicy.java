@@ -11,6 +11,7 @@ import org.ldfi.campaign.proto.ReportRequest;
 import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.state.FailedAttempts;
 import org.ldfi.campaign.state.Membership;
 import org.ldfi.campaign.state.TargetChecks;
@@ -31,7 +32,7 @@ final class RetryPolicy {
 
     /** A task that has failed on a worker goes to another one, while there is another that could run it. */
     boolean isEligible(Session session, TaskEntry entry) {
-        if (entry.holderCount > 0 && session.holdsLease(entry)) {
+        if ((entry.holderCount > 0 && session.holdsLease(entry)) || !mayConfirm(session, entry)) {
             return false;
         }
         List<AttemptFailure> failures = entry.queue.campaign.getFailedAttempts().getFailures(entry.task.id());
@@ -43,7 +44,9 @@ final class RetryPolicy {
         }
         return !hasFailed(session, failures)
                 || sessions.streamLiveSessions()
-                        .allMatch(other -> hasFailed(other, failures) || other.findTargetFailures(entry.queue) != null);
+                        .allMatch(other -> hasFailed(other, failures)
+                                || other.findTargetFailures(entry.queue) != null
+                                || !mayConfirm(other, entry));
     }
 
     /** Learns from a committed report whether the worker can run the target, and whether any can run the task. */
@@ -107,6 +110,16 @@ final class RetryPolicy {
                             proposer.proposeCommand(Command.newBuilder().setReports(request)),
                             failure -> session.pendingRequestCount--);
                 });
+    }
+
+    /** The log refuses a failure that its own witness repeats, so such a lease would be wasted. */
+    private boolean mayConfirm(Session session, TaskEntry entry) {
+        WorkerIdentity witness = entry.findWitness();
+        return witness == null
+                || entry.queue
+                        .campaign
+                        .getWitnesses()
+                        .mayConfirm(session.identity, witness, term.state.getMembership());
     }
 
     private void stopIfNoHeapSuffices(TaskEntry entry) {

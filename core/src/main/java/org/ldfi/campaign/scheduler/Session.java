@@ -137,6 +137,7 @@ final class Session {
         HeldLease lease = new HeldLease(entry, nowMs, queue.estimateCostUs(entry.task), queue.isBatchable(entry.task));
         leases.put(toKey(entry), lease);
         entry.lastLeaseMs = nowMs;
+        entry.lastHolder = identity;
         queue.virtualTimeUs += lease.costUs();
         countLease(lease, 1);
     }

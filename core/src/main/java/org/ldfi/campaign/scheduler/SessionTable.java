@@ -66,7 +66,7 @@ final class SessionTable {
             // The worker has restarted. If the earlier process is in fact running, its next poll restores its leases.
             suspendSession(previous);
         }
-        if (term.state.getMembership().getState(identity.getWorkerId()) != WorkerState.WORKER_STATE_LIVE) {
+        if (!term.state.getMembership().isMemberOnMachine(identity)) {
             proposeChange(identity, WorkerState.WORKER_STATE_LIVE);
         }
         return session;
@@ -122,9 +122,7 @@ final class SessionTable {
     }
 
     Stream<WorkerIdentity> streamMembers() {
-        return term.state.getMembership().getRecords().stream()
-                .filter(record -> record.getState() == WorkerState.WORKER_STATE_LIVE)
-                .map(WorkerRecord::getWorker);
+        return term.state.getMembership().streamMembers();
     }
 
     List<String> findSilentMembers() {

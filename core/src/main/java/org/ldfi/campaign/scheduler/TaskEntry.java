@@ -2,6 +2,9 @@ package org.ldfi.campaign.scheduler;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.state.FailureWitnesses;
 import org.ldfi.campaign.state.TargetChecks;
 import org.ldfi.solver.Task;
 
@@ -15,6 +18,14 @@ final class TaskEntry {
     int pendingReportCount;
 
     long lastLeaseMs;
+    /** The worker of the last lease. */
+    @Nullable
+    WorkerIdentity lastHolder;
+    /** The {@link FailureWitnesses#computeKey} of an experiment on a target that is deployed on the workers' machines. */
+    long experimentKey;
+    /** Another task of the same experiment that was open together with this one. */
+    @Nullable
+    TaskEntry twin;
     /** How long the first reported result took; negative before there is one. */
     long firstResultUs = -1;
 
@@ -32,6 +43,16 @@ final class TaskEntry {
     /** Returns whether this is one worker's control run, which is not a task of the search. */
     boolean isControl() {
         return task.id() == TargetChecks.CONTROL_TASK_ID;
+    }
+
+    /** Returns the worker on which this experiment has failed or, while it has no result, is running as another task. */
+    @Nullable
+    WorkerIdentity findWitness() {
+        if (!(task instanceof Task.Run) || !queue.campaign.needsTargetChecks()) {
+            return null;
+        }
+        WorkerIdentity witness = queue.campaign.getWitnesses().findWitness(experimentKey);
+        return witness == null && twin != null && !twin.closed && !twin.ready ? twin.lastHolder : witness;
     }
 
     /** Returns how many workers this task has lost. */

@@ -18,10 +18,12 @@ import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
+import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
+import org.ldfi.solver.proto.OutcomeCode;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 /**
@@ -38,6 +40,7 @@ public final class Campaign {
     private final BitSet countedTaskIds;
     private final FailedAttempts failedAttempts = new FailedAttempts();
     private final TargetChecks targetChecks;
+    private final FailureWitnesses witnesses;
     private @Nullable Running running;
 
     private record Running(CampaignDefinition definition, Search search) {}
@@ -47,10 +50,12 @@ public final class Campaign {
                 .clearCountedTaskIds()
                 .clearFailedAttempts()
                 .clearTargetChecks()
+                .clearFailureWitnesses()
                 .clearChunkCounts();
         this.summary = record.getStatusBuilder().getSummaryBuilder();
         this.data = data;
         this.targetChecks = new TargetChecks(initialRecord.getTargetChecks(), summary);
+        this.witnesses = new FailureWitnesses(initialRecord.getFailureWitnessesList(), targetChecks);
         this.countedTaskIds = SolverCodec.decodeBitSet(initialRecord.getCountedTaskIds());
         initialRecord
                 .getFailedAttemptsList()
@@ -91,6 +96,10 @@ public final class Campaign {
         return needsTargetChecks() && size == summary.getMaxFaults()
                 ? targetChecks.findUncheckedMembers(membership)
                 : List.of();
+    }
+
+    public FailureWitnesses getWitnesses() {
+        return witnesses;
     }
 
     public FailedAttempts getFailedAttempts() {
@@ -146,7 +155,8 @@ public final class Campaign {
         data.extendAppendOnlySections(getSearch());
     }
 
-    Disposition applyReport(TaskReport report, String workerId, Membership membership, Step step) {
+    Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
+        String workerId = worker.getWorkerId();
         if (needsTargetChecks() && step.hasCurrentSearch()) {
             Disposition refusal = targetChecks.checkReport(report, workerId, membership);
             if (refusal == Disposition.DISPOSITION_WRONG_VERSION && !targetChecks.isVersionChosen()) {
@@ -154,6 +164,10 @@ public final class Campaign {
             }
             if (refusal != null) {
                 return refusal;
+            }
+            if (isFirstFailureOfTask(report)
+                    && !witnesses.acceptFailure(TaskReports.decodeRun(report).experiment(), worker, membership)) {
+                return Disposition.DISPOSITION_DISCARDED;
             }
         } else if (!TaskReports.hasNoFailedControl(report)) {
             return Disposition.DISPOSITION_CONTROL_FAILED;
@@ -165,6 +179,12 @@ public final class Campaign {
         return report.getResult().getKindCase() == TaskResultMessage.KindCase.KIND_NOT_SET
                 ? Disposition.DISPOSITION_DISCARDED
                 : applyResult(report, step);
+    }
+
+    private boolean isFirstFailureOfTask(TaskReport report) {
+        return report.getResult().hasRan()
+                && report.getResult().getRan().getJudgement().getOutcome() != OutcomeCode.OUTCOME_PASS
+                && getSearch().findOpenTask(report.getTaskId()) != null;
     }
 
     private Disposition applyResult(TaskReport report, Step step) {
@@ -305,6 +325,7 @@ public final class Campaign {
         return record.build().toBuilder()
                 .setCountedTaskIds(SolverCodec.encodeBitSet(countedTaskIds))
                 .setTargetChecks(targetChecks.toRecord())
+                .addAllFailureWitnesses(witnesses.toRecords())
                 .addAllFailedAttempts(failedAttempts.toReports());
     }
 
@@ -322,6 +343,8 @@ public final class Campaign {
     /** Keeps only what has a meaning in every search version. */
     private void discardSearch() {
         data.discardHistory();
+        record.setDiscardedExperimentCount(record.getDiscardedExperimentCount() + data.discardServiceExperiments());
+        witnesses.clearWitnesses();
         data.addBudgetChange(record.getMaxExperiments());
         countedTaskIds.clear();
         failedAttempts.removeAllTasks();
@@ -391,6 +414,11 @@ public final class Campaign {
         SearchViews.fillStatus(status, search);
         TaskReports.fillTotals(record, status.getSummaryBuilder().setElapsedMs(getElapsedMs(timeMs)));
         status.addAllNotices(targetChecks.listNotices());
+        if (record.getDiscardedExperimentCount() > 0) {
+            status.addNotices(
+                    "another version of ldfi ran " + record.getDiscardedExperimentCount()
+                            + " experiments; they are no longer counted, because it may inject a fault into real services differently");
+        }
     }
 
     private long getElapsedMs(long timeMs) {

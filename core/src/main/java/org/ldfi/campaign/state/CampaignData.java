@@ -9,12 +9,15 @@ import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.HistoryItem;
+import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.proto.CountedExperimentMessage;
+import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.TaskResultMessage;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The bulk data of one campaign: its definition, the results that rebuild its search, and its export. The
  * append-only export sections grow with each result, so that the end of a large campaign does not stall the log. */
@@ -73,6 +76,19 @@ final class CampaignData {
     void discardHistory() {
         history.clearItems();
         getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).clearItems();
+    }
+
+    /**
+     * Deletes the experiments on real services, and returns their number. ldfi's own proxy injects their faults, so the
+     * same fault set is another experiment in another version. Release 0.1.0 gave such results no notes, and no version.
+     */
+    int discardServiceExperiments() {
+        boolean mayBeServices = mayBeServices(readDefinition().getTarget());
+        return getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS).removeItems(item -> {
+            JudgementMessage judgement = SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)
+                    .getJudgement();
+            return judgement.hasNotes() || (mayBeServices && !judgement.hasTargetVersion());
+        });
     }
 
     void addBudgetChange(long maxExperiments) {
@@ -156,5 +172,16 @@ final class CampaignData {
         ItemList list = getSection(section);
         SearchViews.streamSection(search, progress, section, list.getItemCount())
                 .forEachOrdered(item -> list.addItem(item, 0));
+    }
+
+    /** Only the workers know what a registered target is. */
+    private static boolean mayBeServices(PinnedTarget target) {
+        return !target.getIsSelfContained()
+                && (target.getSpecification().isEmpty()
+                        || JsonMapper.shared()
+                                .readTree(target.getSpecification())
+                                .path("type")
+                                .asString("")
+                                .equals("http-services"));
     }
 }

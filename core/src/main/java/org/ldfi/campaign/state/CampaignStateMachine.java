@@ -30,6 +30,7 @@ import org.ldfi.campaign.proto.Submission;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
+import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.model.InputException;
 
 /** Applies log entries. Every command is idempotent, and is checked against logged facts alone. */
@@ -171,10 +172,10 @@ public final class CampaignStateMachine {
         switch (command.getKindCase()) {
             case REPORTS -> {
                 ReportReply.Builder reply = ReportReply.newBuilder();
-                String workerId = command.getReports().getWorker().getWorkerId();
+                WorkerIdentity worker = command.getReports().getWorker();
                 command.getReports()
                         .getReportsList()
-                        .forEach(report -> reply.addDispositions(applyReport(report, workerId, step)));
+                        .forEach(report -> reply.addDispositions(applyReport(report, worker, step)));
                 return reply.build();
             }
             case SUBMISSION -> {
@@ -190,11 +191,11 @@ public final class CampaignStateMachine {
         return Empty.getDefaultInstance();
     }
 
-    private Disposition applyReport(TaskReport report, String workerId, Step step) {
+    private Disposition applyReport(TaskReport report, WorkerIdentity worker, Step step) {
         Campaign campaign = campaignsById.get(report.getCampaignId());
         return campaign == null
                 ? Disposition.DISPOSITION_DISCARDED
-                : campaign.applyReport(report, workerId, membership, step);
+                : campaign.applyReport(report, worker, membership, step);
     }
 
     private SubmitReply applySubmission(Submission submission, Step step) {

@@ -118,6 +118,18 @@ final class ItemList {
         return blobs;
     }
 
+    /** Removes the items that match {@code predicate} from a list without keys, and returns their number. */
+    int removeItems(Predicate<ByteString> predicate) {
+        if (streamItems().noneMatch(predicate)) {
+            return 0;
+        }
+        List<ByteString> keptItems = streamItems().filter(predicate.negate()).toList();
+        int removedCount = itemCount - keptItems.size();
+        clearItems();
+        keptItems.forEach(item -> addItem(item, 0));
+        return removedCount;
+    }
+
     void clearItems() {
         chunks.forEach(chunk -> pool.deleteBlob(chunk.blob()));
         chunks.clear();

@@ -46,16 +46,22 @@ public final class Membership {
         return Collections.unmodifiableCollection(recordsById.values());
     }
 
-    Stream<String> streamMemberIds() {
-        return recordsById.values().stream()
-                .filter(Membership::isMember)
-                .map(record -> record.getWorker().getWorkerId());
+    public Stream<WorkerIdentity> streamMembers() {
+        return recordsById.values().stream().filter(Membership::isMember).map(WorkerRecord::getWorker);
     }
 
     public WorkerState getState(String workerId) {
         return recordsById
                 .getOrDefault(workerId, WorkerRecord.getDefaultInstance())
                 .getState();
+    }
+
+    /** Returns whether the worker is a member, and has not moved to another machine since it joined. */
+    public boolean isMemberOnMachine(WorkerIdentity worker) {
+        WorkerRecord record = recordsById.get(worker.getWorkerId());
+        return record != null
+                && isMember(record)
+                && record.getWorker().getMachine().equals(worker.getMachine());
     }
 
     /** Returns whether this start of the worker has shut down, so that a poll from it can only be a late one. */
@@ -74,7 +80,8 @@ public final class Membership {
 
     void applyWorkerChange(WorkerRecord change) {
         WorkerState state = getState(change.getWorker().getWorkerId());
-        if (state != WorkerState.WORKER_STATE_RETIRED && state != change.getState() && !hasLeft(change.getWorker())) {
+        boolean isNew = state != change.getState() || (isMember(change) && !isMemberOnMachine(change.getWorker()));
+        if (state != WorkerState.WORKER_STATE_RETIRED && isNew && !hasLeft(change.getWorker())) {
             putRecord(change);
         }
     }

@@ -13,6 +13,7 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TargetCheckRecord;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerCheck;
+import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.solver.proto.ExperimentMessage;
 import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.OutcomeCode;
@@ -70,7 +71,11 @@ public final class TargetChecks {
 
     /** Returns the members that are not checked. The final verdict waits for them, as they may have another version. */
     List<String> findUncheckedMembers(Membership membership) {
-        return membership.streamMemberIds().filter(id -> !isChecked(id)).toList();
+        return membership
+                .streamMembers()
+                .map(WorkerIdentity::getWorkerId)
+                .filter(id -> !isChecked(id))
+                .toList();
     }
 
     boolean isVersionChosen() {

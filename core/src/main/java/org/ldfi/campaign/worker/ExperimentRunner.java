@@ -108,6 +108,7 @@ final class ExperimentRunner {
             throw exception;
         } catch (TargetException | InputException exception) {
             lastPass = null;
+            targets.discardFactory();
             return Reports.ofFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
         }
     }

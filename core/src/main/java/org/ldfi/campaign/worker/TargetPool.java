@@ -16,6 +16,8 @@ final class TargetPool {
     private TargetProvider.@Nullable Factory factory;
     private int acquiredCount;
     private boolean closed;
+    /** Whether the factory is discarded as soon as no target is acquired. */
+    private boolean hasFailed;
 
     /** A target that one thread has acquired. */
     record AcquiredTarget(Target target, boolean isFresh) {}
@@ -69,10 +71,24 @@ final class TargetPool {
         }
     }
 
+    /**
+     * Discards the factory and its targets after the last acquired one is released, unless one has worked by then. A
+     * factory may remember that its system did not start, and the cause may have passed.
+     */
+    synchronized void discardFactory() {
+        hasFailed = true;
+        unloadIfDue();
+    }
+
     /** Closes the targets, after the last acquired one is released. */
     synchronized void close() {
         closed = true;
-        if (acquiredCount == 0) {
+        unloadIfDue();
+    }
+
+    private void unloadIfDue() {
+        if ((closed || hasFailed) && acquiredCount == 0) {
+            hasFailed = false;
             while (!idleTargets.isEmpty()) {
                 idleTargets.remove().close();
             }
@@ -87,9 +103,8 @@ final class TargetPool {
         acquiredCount--;
         if (reusableTarget != null) {
             idleTargets.add(reusableTarget);
+            hasFailed = false;
         }
-        if (closed) {
-            close();
-        }
+        unloadIfDue();
     }
 }

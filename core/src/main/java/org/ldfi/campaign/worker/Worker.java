@@ -79,6 +79,7 @@ public final class Worker {
         this.options = options;
         this.identity = WorkerIdentity.newBuilder()
                 .setWorkerId(options.workerId())
+                .setMachine(options.machine())
                 .setIncarnation(loop.createNonce())
                 .setSearchVersion(SearchVersion.CURRENT)
                 .build();

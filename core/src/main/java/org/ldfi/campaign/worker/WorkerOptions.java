@@ -7,10 +7,11 @@ import org.ldfi.model.InputException;
  * The settings of a worker.
  *
  * @param workerId unique in the cluster, and stable across restarts
+ * @param machine the host name, or empty if it is unknown; a failure is confirmed on another machine if there is one
  * @param slotCount how many tasks run at once
  * @param labels shown in the cluster's status, such as the host and the process id
  */
-public record WorkerOptions(String workerId, int slotCount, Map<String, String> labels) {
+public record WorkerOptions(String workerId, String machine, int slotCount, Map<String, String> labels) {
     public WorkerOptions {
         if (workerId.isEmpty() || slotCount < 1) {
             throw new InputException("a worker needs an id and at least 1 slot; the id is '" + workerId

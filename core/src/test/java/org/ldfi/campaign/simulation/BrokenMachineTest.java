@@ -75,6 +75,18 @@ class BrokenMachineTest {
     }
 
     @Test
+    void aTargetThatFailedToStartIsLoadedAgain() {
+        target.failsToStart = true;
+        long id = cluster.submit(definition);
+        cluster.simulator.runFor(30_000);
+        assertThat(cluster.getStatus(id).getStall().getReason()).contains("already in use");
+
+        target.failsToStart = false;
+
+        assertThat(cluster.awaitEnd(id, 60_000).getCompleteUpTo()).isEqualTo(2);
+    }
+
+    @Test
     void aProbeCarriesItsOwnControlRun() {
         int[] traceCount = {0};
         deployVersions("", null);

@@ -28,6 +28,8 @@ final class SimulatedTarget {
     ProbeBehaviour probeBehaviour;
 
     boolean runsSessionsInOrder = true;
+    /** While it is set, a factory's start fails, and that factory repeats the failure from then on. */
+    boolean failsToStart;
 
     private final Emulator emulator;
     private final Map<List<Integer>, List<FaultSet>> oracleAnswers = new HashMap<>();
@@ -52,7 +54,14 @@ final class SimulatedTarget {
     }
 
     TargetProvider.Factory createFactory(String host) {
-        return () -> new Instance(host);
+        boolean[] hasFailed = {false};
+        return () -> {
+            hasFailed[0] |= failsToStart;
+            if (hasFailed[0]) {
+                throw TargetException.ofInfrastructure("the port is already in use");
+            }
+            return new Instance(host);
+        };
     }
 
     List<Run> findRuns(Experiment experiment) {

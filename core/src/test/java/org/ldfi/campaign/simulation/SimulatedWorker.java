@@ -20,6 +20,9 @@ import org.ldfi.campaign.worker.WorkerOptions;
 /** The real {@link Worker} on a simulated process, with its calls passed to the checker. */
 final class SimulatedWorker {
     final String host;
+    /** Takes effect at the next start. */
+    String machine = "";
+
     final SimulatedHeap heap = new SimulatedHeap();
     /** How long each task or merge takes. */
     LongSupplier taskTimeMs = () -> 1;
@@ -64,7 +67,7 @@ final class SimulatedWorker {
         SimulatedProcess started = new SimulatedProcess(cluster.simulator, host);
         process = started;
         worker = new Worker(
-                new WorkerOptions(host, slotCount, Map.of()),
+                new WorkerOptions(host, machine, slotCount, Map.of()),
                 new CheckedService(new Connection(cluster.consensus, started)),
                 target -> cluster.getTarget(target.getName()).createFactory(host),
                 started,

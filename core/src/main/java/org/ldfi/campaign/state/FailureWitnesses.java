@@ -1,0 +1,95 @@
+package org.ldfi.campaign.state;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.FailureWitnessRecord;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.model.Experiment;
+
+/**
+ * The worker on which each experiment first failed: its <em>witness</em>. A control run does not show a breakage that
+ * only a retry reaches, so a failure is confirmed on another machine than the witness's or, if no other machine can run
+ * the target, on another worker.
+ */
+public final class FailureWitnesses {
+    private final TargetChecks targetChecks;
+    private final Long2ObjectMap<WorkerIdentity> witnessesByKey = new Long2ObjectLinkedOpenHashMap<>();
+    /** Each report has its own copy of an identity, and a campaign may have millions of failures. */
+    private final Map<WorkerIdentity, WorkerIdentity> internedWorkers = new HashMap<>();
+
+    /** How far apart two workers are, in increasing order. */
+    private enum Separation {
+        SAME_WORKER,
+        SAME_MACHINE,
+        OTHER_MACHINE
+    }
+
+    FailureWitnesses(List<FailureWitnessRecord> records, TargetChecks targetChecks) {
+        this.targetChecks = targetChecks;
+        for (FailureWitnessRecord record : records) {
+            record.getExperimentKeysList().forEach(key -> witnessesByKey.put((long) key, record.getWorker()));
+        }
+    }
+
+    /** Returns a hash that is equal in every process. A collision only restricts where an experiment is confirmed. */
+    public static long computeKey(Experiment experiment) {
+        int scopeHash = Objects.hash(
+                experiment.seed(),
+                experiment.probeId(),
+                experiment.request().attributes().toString());
+        return (long) scopeHash << Integer.SIZE
+                | Integer.toUnsignedLong(experiment.faults().toString().hashCode());
+    }
+
+    public @Nullable WorkerIdentity findWitness(long experimentKey) {
+        return witnessesByKey.get(experimentKey);
+    }
+
+    /** Returns whether no member that can run the target is further from {@code witness} than {@code worker} is. */
+    public boolean mayConfirm(WorkerIdentity worker, WorkerIdentity witness, Membership membership) {
+        Separation separation = findSeparation(worker, witness);
+        return separation == Separation.OTHER_MACHINE
+                || membership
+                        .streamMembers()
+                        .noneMatch(member -> findSeparation(member, witness).compareTo(separation) > 0
+                                && targetChecks.getProblem(member.getWorkerId()).isEmpty());
+    }
+
+    /** Records a failure of {@code experiment} on {@code worker}, and returns false if another worker must repeat it. */
+    boolean acceptFailure(Experiment experiment, WorkerIdentity worker, Membership membership) {
+        WorkerIdentity witness =
+                witnessesByKey.putIfAbsent(computeKey(experiment), internedWorkers.computeIfAbsent(worker, key -> key));
+        return witness == null || mayConfirm(worker, witness, membership);
+    }
+
+    void clearWitnesses() {
+        witnessesByKey.clear();
+        internedWorkers.clear();
+    }
+
+    List<FailureWitnessRecord> toRecords() {
+        Map<WorkerIdentity, FailureWitnessRecord.Builder> records = new LinkedHashMap<>();
+        for (Long2ObjectMap.Entry<WorkerIdentity> entry : witnessesByKey.long2ObjectEntrySet()) {
+            records.computeIfAbsent(
+                            entry.getValue(),
+                            worker -> FailureWitnessRecord.newBuilder().setWorker(worker))
+                    .addExperimentKeys(entry.getLongKey());
+        }
+        return records.values().stream()
+                .map(FailureWitnessRecord.Builder::build)
+                .toList();
+    }
+
+    private static Separation findSeparation(WorkerIdentity first, WorkerIdentity second) {
+        if (first.getWorkerId().equals(second.getWorkerId())) {
+            return Separation.SAME_WORKER;
+        }
+        return first.getMachine().equals(second.getMachine()) ? Separation.SAME_MACHINE : Separation.OTHER_MACHINE;
+    }
+}
