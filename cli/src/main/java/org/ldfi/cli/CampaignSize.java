@@ -26,7 +26,8 @@ import org.ldfi.model.TraceNode;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
-import org.ldfi.solver.inferred.learn.InferenceCost;
+import org.ldfi.solver.SearchPlanner;
+import org.ldfi.solver.TargetProfile;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
 
@@ -42,7 +43,7 @@ record CampaignSize(
         Judgement judgement,
         Set<Fault> points,
         double runMs,
-        boolean offersProbes) {
+        TargetProfile profile) {
     // These fit the guarded search on meshes of 12 to 5,035 points; journal/cost-estimate.md has the counts.
     private static final double UNPACKED_EXPERIMENT_FACTOR = 0.8;
     private static final double PACKED_EXPERIMENT_FACTOR = 8;
@@ -84,26 +85,11 @@ record CampaignSize(
 
     /** Returns whether the campaign must run nearly every set, because its search cannot use lineage. */
     boolean isWholeRun() {
-        return options.mode() == SearchOptions.Mode.WHOLE_RUN || (!evidence.structured() && !isInferred());
+        return chooseMode() == SearchOptions.Mode.WHOLE_RUN;
     }
 
-    private boolean isInferred() {
-        return options.mode() != SearchOptions.Mode.WHOLE_RUN
-                && !evidence.structured()
-                && (offersProbes || (evidence.notes() == null && InferenceCost.hasInputs(evidence)))
-                && createInferenceCost()
-                        .listUnsupportedKinds(evidence.notes() != null)
-                        .isEmpty()
-                && (options.mode() == SearchOptions.Mode.INFERRED
-                        || createInferenceCost()
-                                .isDefault(
-                                        evidence.notes() != null,
-                                        evidence.notes() != null
-                                                && evidence.notes().hasCheckCommand()));
-    }
-
-    private InferenceCost createInferenceCost() {
-        return new InferenceCost(options, points.size(), evidence.spans().size(), offersProbes);
+    private SearchOptions.Mode chooseMode() {
+        return new SearchPlanner(options).chooseSearch(profile).mode();
     }
 
     /** Returns the number of sets of at most k of the points, within the limit on crashes. */
@@ -121,8 +107,8 @@ record CampaignSize(
     }
 
     double estimateExperiments() {
-        if (isInferred()) {
-            return options.seeds().size() * createInferenceCost().estimateExperiments();
+        if (chooseMode() == SearchOptions.Mode.INFERRED) {
+            return options.seeds().size() * SearchPlanner.estimateInference(profile);
         }
         double guardedCount = options.auditCount() + estimateLineageExperiments();
         long requestGroupCount = evidence.attributesTraced() ? 1 : new RequestGroups(options).getGroupCount();
@@ -136,7 +122,7 @@ record CampaignSize(
         if (options.packing() == SearchOptions.Packing.OFF) {
             return UNPACKED_EXPERIMENT_FACTOR * work;
         }
-        return offersProbes
+        return profile.offersProbes()
                 ? PROBE_FACTOR * (options.maxFaults() + 1) * Math.log1p(points.size())
                 : PACKED_EXPERIMENT_FACTOR * Math.sqrt(work);
     }
@@ -148,7 +134,7 @@ record CampaignSize(
     /** Describes the estimate, with its time on {@code options.workerCount()} workers if experiments are slow. */
     String describeCost(TargetSpec spec, Duration experimentDelay) {
         // The time of real services goes to timeouts and restarts, which a run without faults does not show.
-        boolean isTimed = spec.runsCommands() && evidence.notes() == null;
+        boolean isTimed = spec.runsCommands() && !evidence.isRealTime();
         double experimentMs = Math.max((double) experimentDelay.toMillis(), isTimed ? runMs : 0);
         double experimentCount = estimateExperiments();
         // No number of workers shortens a chain of dependent experiments.
@@ -193,7 +179,13 @@ record CampaignSize(
         if (root != null && evidence.notes() != null) {
             evidence.notes().otherPoints().stream().filter(isInScope).forEach(points::add);
         }
-        return new CampaignSize(options, evidence, checked.judgement(), points, runMs, target.offersProbes());
+        return new CampaignSize(
+                options,
+                evidence,
+                checked.judgement(),
+                points,
+                runMs,
+                TargetProfile.of(evidence, checked, target.offersProbes(), options.filter()));
     }
 
     private static double countCombinations(long itemCount, int chosenCount) {

@@ -45,4 +45,9 @@ public record Evidence(
             List<Span> spans) {
         this(passed, reason, version, structured, attributesTraced, spans, null);
     }
+
+    /** Returns whether the target runs real processes, whose times and routing vary between runs. */
+    public boolean isRealTime() {
+        return notes != null;
+    }
 }

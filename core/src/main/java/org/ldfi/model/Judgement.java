@@ -43,4 +43,9 @@ public record Judgement(
                         || other.notes != null
                         || (evidenceDigest == other.evidenceDigest && reason.equals(other.reason)));
     }
+
+    /** Returns whether the target runs real processes, whose times and routing vary between runs. */
+    public boolean isRealTime() {
+        return notes != null;
+    }
 }

@@ -49,7 +49,7 @@ public final class DeterminismCheck {
         }
         // A probe has no outcome. Its traces are compared with the lineage.
         if (!experiments.isCounted(row)
-                || judgement.notes() != null
+                || judgement.isRealTime()
                 || experiments.getExperiment(row).isProbe()) {
             return null;
         }
@@ -63,7 +63,7 @@ public final class DeterminismCheck {
     /** Returns how a result from real time differs from the first result of {@code row}, or null if it does not. */
     @Nullable
     String findFlakiness(int row, Judgement judgement) {
-        if (judgement.notes() == null || !experiments.hasResult(row)) {
+        if (!judgement.isRealTime() || !experiments.hasResult(row)) {
             return null;
         }
         Judgement first = experiments.getJudgement(row);
@@ -84,7 +84,7 @@ public final class DeterminismCheck {
     }
 
     private static String describeJudgement(Judgement judgement) {
-        if (judgement.notes() != null) {
+        if (judgement.isRealTime()) {
             return judgement.outcome().getLabel()
                     + (judgement.reason().isEmpty() ? "" : " (" + judgement.reason() + ")");
         }

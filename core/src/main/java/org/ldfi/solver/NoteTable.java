@@ -11,7 +11,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.RunNotes;
 
@@ -24,7 +23,6 @@ final class NoteTable {
     private final Map<String, String> reasonsByService = new TreeMap<>();
     private final Set<String> testedServices = new HashSet<>();
     private int smallestFlakySize = Integer.MAX_VALUE;
-    private boolean hasNotes;
 
     /** Records the notes of a result, if it has any. */
     void addResult(Experiment experiment, Judgement judgement) {
@@ -32,8 +30,8 @@ final class NoteTable {
         if (notes == null) {
             return;
         }
-        hasNotes = true;
-        markTested(experiment.faults());
+
+        experiment.faults().faults().forEach(fault -> testedServices.add(fault.getRealService()));
         for (RunNotes.Remark remark : notes.remarks()) {
             if (remark.untestedService().isEmpty()) {
                 remarks.add(remark.text());
@@ -46,19 +44,10 @@ final class NoteTable {
         }
     }
 
-    void markTested(FaultSet faults) {
-        faults.faults().forEach(fault -> testedServices.add(fault.getRealService()));
-    }
-
     /** Records that the outcome of {@code experiment} varies, and returns whether that is new. */
     boolean addFlakySet(Experiment experiment, String description) {
         smallestFlakySize = Math.min(smallestFlakySize, experiment.faults().size());
         return flakinessByExperiment.putIfAbsent(experiment, description) == null;
-    }
-
-    /** Returns whether any result came from a target that runs in real time. */
-    boolean hasNotes() {
-        return hasNotes;
     }
 
     boolean isFlaky(Experiment experiment) {

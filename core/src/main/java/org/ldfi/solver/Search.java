@@ -1,25 +1,15 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
-import org.ldfi.model.Outcome;
-import org.ldfi.solver.inferred.InferredStrategy;
-import org.ldfi.solver.wholerun.WholeRunStrategy;
 
 /**
  * The coordinator's half of a search: a deterministic fold over task results. Two instances that get the same sequence
@@ -63,17 +53,9 @@ public final class Search {
     private final DeterminismCheck determinismCheck = new DeterminismCheck(experiments);
     private final NoteTable notes = new NoteTable();
     private final TaskTable tasks;
-    private final RunRequests requests;
-    private final List<ByteString> deltas = new ArrayList<>();
-    private final List<String> notices = new ArrayList<>();
-    /** Confirmed findings whose sets were withdrawn. Their representatives do fail, but may not be minimal. */
-    private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
+    private final Conclusions conclusions;
+    private final StrategyHost host;
 
-    private FindingTable findings;
-    private Strategy strategy;
-    private SearchOptions.Mode mode;
-    private @Nullable String fallBackReason;
-    private boolean trustsAttributes = true;
     private int roundCount;
 
     /** Starts a search, which opens its first tasks. At most {@code maxExperiments} distinct experiments open. */
@@ -93,26 +75,24 @@ public final class Search {
             SearchOptions options,
             long maxExperiments,
             Stream<CountedExperiment> inherited,
-            BiFunction<SearchOptions, StrategyContext, Strategy> factory) {
+            Strategies.Factory factory) {
         this.options = options;
-        this.mode = options.mode();
+
         this.tasks = new TaskTable(maxExperiments, options.workerCount());
-        this.requests = new RunRequests(experiments, tasks, deltas::size);
-        this.findings = new FindingTable(options, faultSets, experiments);
+        this.conclusions = new Conclusions(options, faultSets, experiments, notes);
+        this.host = new StrategyHost(options, experiments, tasks, notes, conclusions);
         inherited.forEachOrdered(this::inheritResult);
         if (getExperimentCount() > 0) {
-            notices.add("another version of ldfi ran the first " + getExperimentCount()
+            conclusions.addNotice("another version of ldfi ran the first " + getExperimentCount()
                     + " experiments; the search started again, and repeated those whose traces it needed");
         }
         Stream<Experiment> guesses = streamExperiments(0)
                 .limit(MAX_INHERITED_GUESS_COUNT)
                 .map(CountedExperiment::experiment)
                 .filter(experiment -> !experiment.isProbe());
-        this.strategy = factory.apply(
-                options.withWarmStart(
-                        Stream.concat(guesses, options.warmStart().stream()).toList(), List.of()),
-                new Context());
-        strategy.start();
+        SearchOptions warmOptions = options.withWarmStart(
+                Stream.concat(guesses, options.warmStart().stream()).toList(), List.of());
+        host.startFirstStrategy(choice -> factory.createStrategy(choice, warmOptions, null, host));
         finishStep();
     }
 
@@ -164,12 +144,12 @@ public final class Search {
 
     /** Returns the number of deltas. */
     public int getLineageVersion() {
-        return deltas.size();
+        return host.getDeltas().size();
     }
 
     /** Returns the deltas that take a worker from {@code fromVersion} to {@code toVersion}. */
     public List<ByteString> getDeltas(int fromVersion, int toVersion) {
-        return List.copyOf(deltas.subList(fromVersion, toVersion));
+        return List.copyOf(host.getDeltas().subList(fromVersion, toVersion));
     }
 
     public Status getStatus() {
@@ -179,7 +159,8 @@ public final class Search {
         if (getSearchedSize() == options.maxFaults()) {
             return getCompleteSize() == options.maxFaults() ? Status.COMPLETE : Status.FLAKY;
         }
-        if (strategy.hasEndedIncomplete() && findings.getConfirmedSize() >= options.maxFaults()) {
+        if (host.getStrategy().hasEndedIncomplete()
+                && conclusions.getTable().getConfirmedSize() >= options.maxFaults()) {
             return Status.UNTESTED;
         }
         return tasks.isBudgetExhausted() ? Status.BUDGET_EXHAUSTED : Status.RUNNING;
@@ -197,7 +178,11 @@ public final class Search {
         if (getNondeterminism() != null) {
             return -1;
         }
-        return Math.min(options.maxFaults(), Math.min(strategy.getCompleteSize(), findings.getConfirmedSize()));
+        return Math.min(
+                options.maxFaults(),
+                Math.min(
+                        host.getStrategy().getCompleteSize(),
+                        conclusions.getTable().getConfirmedSize()));
     }
 
     /** Returns the description of the first disagreement between results, or null. */
@@ -211,7 +196,7 @@ public final class Search {
 
     /** Returns the reasoning in use, which differs from that of the options after a fall-back. */
     public SearchOptions.Mode getMode() {
-        return mode;
+        return host.getMode();
     }
 
     public long getExperimentCount() {
@@ -219,53 +204,46 @@ public final class Search {
     }
 
     public Optional<ProofProgress> getProofProgress() {
-        return strategy.getProofProgress();
+        return host.getStrategy().getProofProgress();
     }
 
     public SearchProgress getProgress() {
         return new SearchProgress(
                 getCompleteSize(),
                 Math.min(getSearchedSize() + 1, options.maxFaults()),
-                strategy.getPendingCandidateCount(),
+                host.getStrategy().getPendingCandidateCount(),
                 getExperimentCount(),
                 roundCount,
                 getRequestClasses().size(),
                 getFindings().size(),
-                findings.getSetCount(),
+                conclusions.getTable().getSetCount(),
                 getOpenTasks().size());
     }
 
     /** Returns the confirmed findings, ordered by their representative sets. */
     public List<Finding> getFindings() {
-        Map<String, Finding> findingsById = new TreeMap<>(withdrawnFindings);
-        int completeSize = getCompleteSize();
-        // A withdrawn representative within the complete size has been reported again, or is not minimal.
-        findingsById.values().removeIf(finding -> finding.experiment().faults().size() <= completeSize);
-        findings.getConfirmedFindings().forEach(finding -> findingsById.put(finding.id(), finding));
-        return findingsById.values().stream()
-                .sorted(Comparator.comparing(finding -> finding.experiment().faults()))
-                .toList();
+        return conclusions.listFindings(getCompleteSize());
     }
 
     /** Returns the messages for the user about contract violations and weaker reasoning, oldest first. */
     public List<String> getNotices() {
         return Stream.of(
-                        notices.stream(),
+                        conclusions.getNotices().stream(),
                         Stream.ofNullable(getNondeterminism()),
                         notes.listNotices().stream(),
-                        strategy.getNotices(tasks.isBudgetExhausted()).stream())
+                        host.getStrategy().getNotices(tasks.isBudgetExhausted()).stream())
                 .flatMap(stream -> stream)
                 .toList();
     }
 
     /** Returns the target's promises on which the conclusions rest. */
     public List<String> getPromises() {
-        return strategy.getPromises();
+        return host.getStrategy().getPromises();
     }
 
     /** Returns the classes of equivalent requests, as indexes into {@link SearchOptions#requests}. */
     public List<BitSet> getRequestClasses() {
-        return strategy.getRequestClasses();
+        return host.getStrategy().getRequestClasses();
     }
 
     /** Returns the counted result of {@code experiment}, or null. */
@@ -280,13 +258,14 @@ public final class Search {
 
     /** Streams the minimal failing sets of all seeds and requests, in the order of their printed lines. */
     public Stream<FailingSet> streamFailingSets() {
-        return findings.streamSets(scope -> true);
+        return conclusions.getTable().streamSets(scope -> true);
     }
 
     /** Streams the minimal failing sets of one seed and request, as {@code ldfi fault-sets} prints them. */
     public Stream<FailingSet> streamFailingSets(long seed, int requestIndex) {
-        return findings.streamSets(
-                scope -> scope.seed() == seed && scope.requests().get(requestIndex));
+        return conclusions
+                .getTable()
+                .streamSets(scope -> scope.seed() == seed && scope.requests().get(requestIndex));
     }
 
     private Effect applyAnswer(TaskResult.Solved solved) {
@@ -294,7 +273,7 @@ public final class Search {
             return Effect.IGNORED;
         }
         tasks.closeTask(solved.taskId());
-        strategy.acceptAnswer(solved.taskId(), solved.answer());
+        host.deliverAnswer(solved);
         return Effect.APPLIED;
     }
 
@@ -315,158 +294,30 @@ public final class Search {
         String flakiness = determinismCheck.findFlakiness(row, judgement);
         boolean becameFlaky = flakiness != null && notes.addFlakySet(experiments.getExperiment(row), flakiness);
         if (becameFlaky) {
-            findings = findings.regroupSets(notes::isFlaky);
+            conclusions.removeFlakySets();
         }
         if (!tasks.markFinished(taskId)) {
             return becameFlaky ? Effect.APPLIED : Effect.IGNORED;
         }
-        if (judgement.notes() != null) {
+        if (judgement.isRealTime()) {
             notes.addResult(experiments.getExperiment(row), judgement);
         }
         experiments.recordResult(row, judgement, tasks.isFreshRun(taskId));
-        int round = tasks.getRound(taskId);
-        roundCount = Math.max(roundCount, round);
+        roundCount = Math.max(roundCount, tasks.getRound(taskId));
         if (getNondeterminism() == null) {
-            findings.checkResult(row);
+            conclusions.getTable().checkResult(row);
             // A cancelled run is counted, but its observation is for a strategy that has been replaced.
-            if (task instanceof Task.Run run && requests.markDelivered(row)) {
-                strategy.acceptResult(run.experiment(), judgement, ran.observation(), round, ran.elapsedMs());
+            if (task instanceof Task.Run run) {
+                host.deliverResult(run, ran);
             }
         }
         return Effect.APPLIED;
     }
 
-    /** Does what the strategy's calls left for the end of the step, when all its reports are known. */
     private void finishStep() {
-        if (getNondeterminism() != null) {
-            return;
-        }
-        findings.requestConfirmations(requests::requestConfirmation);
-        if (findings.hasMisgroupedSet()) {
-            findings = findings.regroupSets(notes::isFlaky);
-            findings.requestConfirmations(requests::requestConfirmation);
-        }
-        Experiment refuted = findings.getRefutedExperiment();
-        if (refuted != null && fallBackReason == null) {
-            fallBackReason = DeterminismCheck.describeExperiment(refuted) + " did not fail as its lineage predicted";
-        }
-        if (mode == SearchOptions.Mode.GUARDED
-                && StrategyContext.NOT_STRUCTURED.equals(fallBackReason)
-                && findings.getSetCount() == 0) {
-            startStrategy(
-                    SearchOptions.Mode.INFERRED,
-                    DeltaEnvelope.INFER_LINEAGE,
-                    new InferredStrategy(options, new Context()));
-        } else if (fallBackReason != null) {
-            startWholeRunStrategy(fallBackReason);
-            findings.requestConfirmations(requests::requestConfirmation);
-        }
-        tasks.openAffordableRuns();
-    }
-
-    private void startWholeRunStrategy(String reason) {
-        String notice = reason + "; continuing with the whole-run search";
-        withdrawFindings(notice);
-        if (reason.equals(StrategyContext.NOT_STRUCTURED) && notes.hasNotes()) {
-            // Real services never give structured evidence, so this is nothing to warn of.
-            notices.remove(notice);
-        }
-        startStrategy(
-                SearchOptions.Mode.WHOLE_RUN,
-                DeltaEnvelope.FALL_BACK,
-                new WholeRunStrategy(options, new Context(), trustsAttributes));
-    }
-
-    private void startStrategy(SearchOptions.Mode newMode, ByteString switchDelta, Strategy successor) {
-        fallBackReason = null;
-        requests.cancelRequests();
-        deltas.add(switchDelta);
-        mode = newMode;
-        strategy = successor;
-        strategy.start();
-    }
-
-    private void withdrawFindings(String notice) {
-        notices.add(notice);
-        clearFindings();
-    }
-
-    private void clearFindings() {
-        findings.getConfirmedFindings().forEach(finding -> withdrawnFindings.put(finding.id(), finding));
-        findings = new FindingTable(options, faultSets, experiments);
-    }
-
-    private final class Context implements StrategyContext {
-        @Override
-        public void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round) {
-            requests.requestRun(
-                    experiments.internExperiment(experiment, purpose, round), experiment, purpose, priority, round);
-        }
-
-        @Override
-        public @Nullable Judgement getJudgement(Experiment experiment) {
-            int row = experiments.findRow(experiment);
-            if (!experiments.isCounted(row)) {
-                return null;
-            }
-            // Of the inherited results, a guarded search needs the lineage and a finding needs the current cause.
-            Judgement judgement = experiments.getJudgement(row);
-            return experiments.hasResult(row)
-                            || (mode == SearchOptions.Mode.WHOLE_RUN && judgement.outcome() == Outcome.PASS)
-                    ? judgement
-                    : null;
-        }
-
-        @Override
-        public int getCountedIndex(Experiment experiment) {
-            return experiments.getCountedIndex(experiments.findRow(experiment));
-        }
-
-        @Override
-        public long requestJob(ByteString job, int priority) {
-            return tasks.openJob(priority, deltas.size(), job);
-        }
-
-        @Override
-        public void cancelJob(long jobId) {
-            tasks.closeTask(jobId);
-        }
-
-        @Override
-        public void publishDelta(ByteString delta) {
-            deltas.add(DeltaEnvelope.wrapDelta(delta));
-        }
-
-        @Override
-        public void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
-            if (!notes.isFlaky(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults))) {
-                findings.addSet(seed, requests, faults, cause, round);
-            }
-        }
-
-        @Override
-        public void reportCoveredFaults(FaultSet faults) {
-            notes.markTested(faults);
-        }
-
-        @Override
-        public void withdrawConclusions(String reason) {
-            withdrawFindings(reason);
-        }
-
-        @Override
-        public void clearFailingSets() {
-            clearFindings();
-        }
-
-        @Override
-        public void fallBackToWholeRun(String reason) {
-            fallBackReason = reason;
-        }
-
-        @Override
-        public void distrustAttributes() {
-            trustsAttributes = false;
+        if (getNondeterminism() == null) {
+            host.finishStep();
+            tasks.openAffordableRuns();
         }
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 
 /**
@@ -35,7 +36,7 @@ public record SearchOptions(
     public enum Mode {
         GUARDED,
         WHOLE_RUN,
-        /** Learns the lineage of a target with plain evidence, by probes. */
+        /** Learns the lineage of a target with plain evidence, by probes. As an option, it skips the estimate of the cost. */
         INFERRED
     }
 
@@ -74,6 +75,11 @@ public record SearchOptions(
                 warmStart,
                 workerCount,
                 List.of());
+    }
+
+    /** Returns the experiment whose answer gives the {@link TargetProfile}. */
+    public Experiment createProfileRun() {
+        return new Experiment(seeds.get(0), requests.get(0), FaultSet.EMPTY);
     }
 
     public SearchOptions withWarmStart(List<Experiment> experiments, List<ByteString> probePlans) {

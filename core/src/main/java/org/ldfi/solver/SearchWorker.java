@@ -1,6 +1,7 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
@@ -18,10 +19,8 @@ import org.ldfi.model.TargetException;
 import org.ldfi.model.TraceNode;
 import org.ldfi.solver.guarded.LineageInspector;
 import org.ldfi.solver.guarded.WarmScripts;
-import org.ldfi.solver.inferred.InferredWorker;
 import org.ldfi.solver.inferred.proto.Delta;
 import org.ldfi.solver.inferred.proto.Summary;
-import org.ldfi.solver.wholerun.WholeRunWorker;
 
 /** The worker's half of a search. It is thread-safe, so that the worker threads of a process share one lineage. */
 public final class SearchWorker {
@@ -31,7 +30,7 @@ public final class SearchWorker {
 
     public SearchWorker(SearchOptions options) {
         this.options = options;
-        this.strategy = Strategies.createWorker(options);
+        this.strategy = Strategies.createWorker(options.mode(), options);
     }
 
     /** Returns the number of merged deltas. A task needs at least its {@link Task#lineageVersion}. */
@@ -44,13 +43,10 @@ public final class SearchWorker {
         requireVersion(fromVersion);
         int version = lineageVersion;
         for (ByteString delta : deltas.subList(Math.min(version - fromVersion, deltas.size()), deltas.size())) {
-            if (delta.equals(DeltaEnvelope.FALL_BACK)) {
-                strategy = new WholeRunWorker(options);
-            } else if (delta.equals(DeltaEnvelope.INFER_LINEAGE)) {
-                strategy = new InferredWorker(options);
-            } else {
-                strategy.mergeDelta(DeltaEnvelope.unwrapDelta(delta));
-            }
+            DeltaEnvelope.decodeSwitch(delta)
+                    .ifPresentOrElse(
+                            mode -> strategy = Strategies.createWorker(mode, options),
+                            () -> strategy.mergeDelta(DeltaEnvelope.unwrapDelta(delta)));
             version++;
             lineageVersion = version;
         }
@@ -108,7 +104,10 @@ public final class SearchWorker {
         if (traced != null && known != null) {
             judgement = judgement.withCause(traced.refine(known.service(), known.subject(), known.mechanism()));
         }
-        return new TaskResult.Ran(task.id(), judgement, observation, elapsedMs);
+        TargetProfile profile = task.experiment().equals(options.createProfileRun())
+                ? TargetProfile.of(evidence, checked, offersProbes, options.filter())
+                : null;
+        return new TaskResult.Ran(task.id(), judgement, observation, elapsedMs, profile);
     }
 
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */
@@ -130,33 +129,38 @@ public final class SearchWorker {
 
     /** Returns a view of a campaign's stored deltas, or nothing unless it ended with the guarded search. */
     public static Optional<LineageInspector> inspectLineage(SearchOptions options, List<ByteString> deltas) {
-        return unwrapGuardedDeltas(options, deltas).map(unwrapped -> new LineageInspector(options, unwrapped));
+        return unwrapLastDeltas(SearchOptions.Mode.GUARDED, options, deltas)
+                .map(unwrapped -> new LineageInspector(options, unwrapped));
     }
 
     /** Returns the probe plans of a stored campaign, for {@link SearchOptions#warmProbes}. */
     public static List<ByteString> extractProbePlans(
             SearchOptions options, List<ByteString> deltas, IntUnaryOperator requestMapper) {
-        return WarmScripts.extractPlans(unwrapGuardedDeltas(options, deltas).orElse(List.of()), requestMapper);
+        return WarmScripts.extractPlans(
+                unwrapLastDeltas(SearchOptions.Mode.GUARDED, options, deltas).orElse(List.of()), requestMapper);
     }
 
-    private static Optional<List<ByteString>> unwrapGuardedDeltas(SearchOptions options, List<ByteString> deltas) {
-        if (options.mode() != SearchOptions.Mode.GUARDED
-                || deltas.contains(DeltaEnvelope.FALL_BACK)
-                || deltas.contains(DeltaEnvelope.INFER_LINEAGE)) {
-            return Optional.empty();
+    /** Returns the deltas of a campaign's last strategy, or nothing unless that has {@code expectedMode}. */
+    private static Optional<List<ByteString>> unwrapLastDeltas(
+            SearchOptions.Mode expectedMode, SearchOptions options, List<ByteString> deltas) {
+        SearchOptions.Mode mode = options.mode();
+        List<ByteString> unwrapped = new ArrayList<>();
+        for (ByteString delta : deltas) {
+            Optional<SearchOptions.Mode> nextMode = DeltaEnvelope.decodeSwitch(delta);
+            if (nextMode.isPresent()) {
+                mode = nextMode.get();
+                unwrapped.clear();
+            } else {
+                unwrapped.add(DeltaEnvelope.unwrapDelta(delta));
+            }
         }
-        return Optional.of(deltas.stream().map(DeltaEnvelope::unwrapDelta).toList());
+        return mode == expectedMode ? Optional.of(unwrapped) : Optional.empty();
     }
 
     /** Returns what a campaign's stored deltas say of its inferred lineage: one summary for each seed that it finished. */
     public static List<Summary> listSummaries(SearchOptions options, List<ByteString> deltas) {
-        int first = deltas.indexOf(DeltaEnvelope.INFER_LINEAGE) + 1;
-        if (deltas.contains(DeltaEnvelope.FALL_BACK) || (first == 0 && options.mode() != SearchOptions.Mode.INFERRED)) {
-            return List.of();
-        }
-        return deltas.stream()
-                .skip(first)
-                .map(delta -> SolverCodec.parseMessage(Delta.parser(), DeltaEnvelope.unwrapDelta(delta)))
+        return unwrapLastDeltas(SearchOptions.Mode.INFERRED, options, deltas).orElse(List.of()).stream()
+                .map(delta -> SolverCodec.parseMessage(Delta.parser(), delta))
                 .filter(Delta::hasSummary)
                 .map(Delta::getSummary)
                 .toList();

@@ -130,6 +130,9 @@ public final class SolverCodec {
                     .setJudgement(encodeJudgement(ran.judgement()))
                     .setObservation(ran.observation())
                     .setElapsedMs(ran.elapsedMs()));
+            if (ran.profile() != null) {
+                builder.getRanBuilder().setProfile(ran.profile().toMessage());
+            }
         } else {
             builder.setAnswer(((TaskResult.Solved) result).answer());
         }
@@ -142,7 +145,11 @@ public final class SolverCodec {
         }
         TaskResultMessage.Ran ran = message.getRan();
         return new TaskResult.Ran(
-                message.getTaskId(), decodeJudgement(ran.getJudgement()), ran.getObservation(), ran.getElapsedMs());
+                message.getTaskId(),
+                decodeJudgement(ran.getJudgement()),
+                ran.getObservation(),
+                ran.getElapsedMs(),
+                ran.hasProfile() ? TargetProfile.fromMessage(ran.getProfile()) : null);
     }
 
     public static ExperimentMessage encodeExperiment(Experiment experiment) {

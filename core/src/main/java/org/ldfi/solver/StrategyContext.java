@@ -10,9 +10,6 @@ import org.ldfi.model.Judgement;
 
 /** What a {@link Strategy} may ask of the search. No method calls back into the strategy. */
 public interface StrategyContext {
-    /** The one reason for a fall-back of the guarded search after which lineage may still be inferred. */
-    String NOT_STRUCTURED = "the target's evidence is not marked as structured";
-
     /** Opens a task at the current lineage version, unless {@code experiment} is already open or has a result. */
     void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round);
 
@@ -40,9 +37,6 @@ public interface StrategyContext {
      */
     void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round);
 
-    /** Reports faults that the conclusions cover although no experiment need have injected them. */
-    default void reportCoveredFaults(FaultSet faults) {}
-
     /** Withdraws every reported set, because the target contradicted a promise. The user sees {@code reason}. */
     void withdrawConclusions(String reason);
 
@@ -50,11 +44,8 @@ public interface StrategyContext {
     void clearFailingSets();
 
     /**
-     * Replaces this strategy with the whole-run search, which reuses the counted results that it can. The strategy
-     * gets no further calls. The user sees {@code reason}.
+     * Replaces this strategy with the one that {@link SearchPlanner} chooses, which reuses the counted results that it
+     * can. This strategy gets no further calls.
      */
-    void fallBackToWholeRun(String reason);
-
-    /** Makes a later or pending fall-back ignore {@code attributes_traced}, because the target may have broken it. */
-    void distrustAttributes();
+    void requestHandover(Handover handover);
 }

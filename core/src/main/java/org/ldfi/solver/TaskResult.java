@@ -1,6 +1,7 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Judgement;
 
 /** What a worker reports for a task, and what the log stores. */
@@ -12,8 +13,18 @@ public sealed interface TaskResult {
      *
      * @param observation the trace, reduced to what the worker's lineage did not yet hold
      * @param elapsedMs how long the experiment held its worker
+     * @param profile set for the answer to {@link SearchOptions#createProfileRun}
      */
-    record Ran(long taskId, Judgement judgement, ByteString observation, long elapsedMs) implements TaskResult {}
+    record Ran(
+            long taskId,
+            Judgement judgement,
+            ByteString observation,
+            long elapsedMs,
+            @Nullable TargetProfile profile) implements TaskResult {
+        public Ran(long taskId, Judgement judgement, ByteString observation, long elapsedMs) {
+            this(taskId, judgement, observation, elapsedMs, null);
+        }
+    }
 
     /** The result of a {@link Task.Solve}. */
     record Solved(long taskId, ByteString answer) implements TaskResult {}

@@ -19,7 +19,7 @@ final class ScriptedStrategy implements Strategy {
     private Consumer<StrategyContext> nextAction;
 
     ScriptedStrategy(SearchOptions options, long maxExperiments) {
-        search = new Search(options, maxExperiments, Stream.empty(), (unused, searchContext) -> {
+        search = new Search(options, maxExperiments, Stream.empty(), (choice, warmOptions, profile, searchContext) -> {
             context = searchContext;
             return this;
         });

@@ -238,7 +238,7 @@ class SearchTest {
     void aLateResultOfACancelledRunIsCountedAndRunsAgainForItsObservation() {
         requestSets("");
         Task.Run cancelled = getOpenRuns().get(0);
-        strategy.performAction(context -> context.fallBackToWholeRun("opaque"));
+        strategy.performAction(context -> context.requestHandover(new Handover.FailedModel("opaque")));
         applyJudgement(cancelled, PASS);
 
         assertThat(search.getExperimentCount()).isEqualTo(1);

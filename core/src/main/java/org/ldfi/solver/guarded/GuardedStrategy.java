@@ -22,6 +22,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
+import org.ldfi.solver.Handover;
 import org.ldfi.solver.ProofProgress;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchOptions;
@@ -121,7 +122,7 @@ public final class GuardedStrategy implements Strategy {
         try {
             if (!store.addResult(experiment, context.getCountedIndex(experiment), judgement, observation)) {
                 stopped = true;
-                context.fallBackToWholeRun(StrategyContext.NOT_STRUCTURED);
+                context.requestHandover(new Handover.PlainEvidence());
                 return;
             }
         } catch (ContractViolationException exception) {
@@ -392,7 +393,6 @@ public final class GuardedStrategy implements Strategy {
     /** A contradiction does not show which promise is false, so none but determinism is kept. */
     private void fallBack(String reason) {
         stopped = true;
-        context.distrustAttributes();
-        context.fallBackToWholeRun(reason);
+        context.requestHandover(new Handover.BrokenPromise(reason));
     }
 }

@@ -18,13 +18,14 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
+import org.ldfi.solver.Handover;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Strategy;
 import org.ldfi.solver.StrategyContext;
-import org.ldfi.solver.inferred.learn.InferenceCost;
+import org.ldfi.solver.TargetProfile;
 import org.ldfi.solver.inferred.proto.Delta;
 import org.ldfi.solver.inferred.proto.FailingSets;
 import org.ldfi.solver.inferred.proto.Job;
@@ -46,6 +47,7 @@ public final class InferredStrategy implements Strategy {
             Observation.newBuilder().setAnswered(true).build().toByteString();
 
     private final SearchOptions options;
+    private final TargetProfile profile;
     private final StrategyContext context;
     private final List<Long> seeds;
     private final SortedMap<Integer, ByteString> observations = new TreeMap<>();
@@ -57,18 +59,19 @@ public final class InferredStrategy implements Strategy {
     private List<String> gaps = List.of();
     private List<String> majorGaps = List.of();
     private @Nullable ModelSearch modelSearch;
-    private @Nullable Experiment profileRun;
+
     private int concludedCount;
     private boolean hasConcludedGap;
     private int completeSize;
     private boolean isNoisy;
     private int planNumber;
     private int probeCount;
-    private int lastRound;
+    /** The run that gave the profile is round 1. */
+    private int lastRound = 1;
 
-    /** Unless {@code options} asks for inferred lineage, the whole-run search takes over where that is cheaper. */
-    public InferredStrategy(SearchOptions options, StrategyContext context) {
+    public InferredStrategy(SearchOptions options, TargetProfile profile, StrategyContext context) {
         this.options = options;
+        this.profile = profile;
         this.context = context;
         completeSize = options.maxFaults();
         seeds = options.seeds().stream().distinct().toList();
@@ -79,19 +82,19 @@ public final class InferredStrategy implements Strategy {
 
     @Override
     public void start() {
-        profileRun =
-                new Experiment(seeds.get(concludedCount), options.requests().get(0), FaultSet.EMPTY);
-        context.requestExperiment(profileRun, Purpose.CANDIDATE, 0, Math.max(1, lastRound));
+        publishDelta(Delta.newBuilder()
+                .setProfile(Profile.newBuilder()
+                        .setSeed(seeds.get(concludedCount))
+                        .setSpanCount(profile.countPlainSpans())
+                        .setPointCount(profile.pointCount())
+                        .setOffersProbes(true)));
+        requestPlan();
     }
 
     @Override
     public void acceptResult(
             Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs) {
-        if (experiment.equals(profileRun)) {
-            profileRun = null;
-            lastRound = Math.max(lastRound, round);
-            acceptProfile(judgement, SolverCodec.parseMessage(Profile.parser(), observation));
-        } else if (experiment.isProbe()) {
+        if (experiment.isProbe()) {
             lastRound = Math.max(lastRound, round);
             boolean wasPredicted = judgement.outcome() == Outcome.PASS && observation.isEmpty();
             observations.put(experiment.probeId(), wasPredicted ? AS_PREDICTED : observation);
@@ -99,29 +102,6 @@ public final class InferredStrategy implements Strategy {
                 publishObservations();
                 requestPlan();
             }
-        }
-    }
-
-    private void acceptProfile(Judgement judgement, Profile profile) {
-        String obstacle = judgement.outcome() == Outcome.PASS ? profile.getObstacle() : "a run without a fault fails";
-        boolean isForced = options.mode() == SearchOptions.Mode.INFERRED;
-        if (!isForced
-                && concludedCount == 0
-                && ((!profile.getOffersProbes() && !obstacle.isEmpty())
-                        || !new InferenceCost(
-                                        options,
-                                        profile.getPointCount(),
-                                        profile.getSpanCount(),
-                                        profile.getOffersProbes())
-                                .isDefault(profile.getRealTime(), profile.getHasCheckCommand()))) {
-            context.fallBackToWholeRun(StrategyContext.NOT_STRUCTURED);
-        } else if (!obstacle.isEmpty()) {
-            context.fallBackToWholeRun("no lineage can be inferred for the target, because " + obstacle);
-        } else if (profile.getPointCount() == 0) {
-            context.fallBackToWholeRun("the fault-free run of the first request reaches no injection point in scope");
-        } else {
-            publishDelta(Delta.newBuilder().setProfile(profile));
-            requestPlan();
         }
     }
 
@@ -156,7 +136,8 @@ public final class InferredStrategy implements Strategy {
         modelSearch.acceptAnswer(answer);
         Search search = modelSearch.getSearch();
         if (search.getMode() != SearchOptions.Mode.GUARDED || search.getNondeterminism() != null) {
-            context.fallBackToWholeRun("the learned model cannot be searched " + search.getNotices());
+            context.requestHandover(
+                    new Handover.FailedModel("the learned model cannot be searched " + search.getNotices()));
         } else if (search.getStatus() == Search.Status.COMPLETE) {
             publishDelta(Delta.newBuilder().setModelSets(modelSearch.finishSearch()));
             modelSearch = null;
@@ -183,7 +164,7 @@ public final class InferredStrategy implements Strategy {
             }
             case MODEL_REQUEST_COUNT -> modelSearch = new ModelSearch(options, context, planNumber, plan);
             case CONCLUSION -> acceptConclusion(plan.getSeed(), plan.getConclusion());
-            default -> context.fallBackToWholeRun(plan.getFallBackReason());
+            default -> context.requestHandover(new Handover.FailedModel(plan.getFallBackReason()));
         }
     }
 
@@ -224,7 +205,7 @@ public final class InferredStrategy implements Strategy {
                 }))
                 .filter(common -> !common.isEmpty())
                 .toList();
-        context.reportCoveredFaults(FaultSet.parse(conclusion.getCoveredFaultIdsList()));
+
         isNoisy |= conclusion.getNoisy();
         hasConcludedGap |= !gaps.isEmpty();
         completeSize = gaps.isEmpty() ? completeSize : Math.min(completeSize, conclusion.getCompleteSize());

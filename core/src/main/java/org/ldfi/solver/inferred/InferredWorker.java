@@ -11,15 +11,11 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Probe;
-import org.ldfi.model.RunNotes;
-import org.ldfi.model.Span;
-import org.ldfi.model.SpanKind;
 import org.ldfi.model.TargetException;
 import org.ldfi.model.TraceNode;
 import org.ldfi.solver.SearchOptions;
@@ -28,8 +24,6 @@ import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyWorker;
 import org.ldfi.solver.Task;
 import org.ldfi.solver.TaskResult;
-import org.ldfi.solver.inferred.faults.FaultMethod;
-import org.ldfi.solver.inferred.learn.InferenceCost;
 import org.ldfi.solver.inferred.learn.Learner;
 import org.ldfi.solver.inferred.learn.PreparedProbe;
 import org.ldfi.solver.inferred.learn.ProbeMethod;
@@ -37,7 +31,6 @@ import org.ldfi.solver.inferred.proto.Delta;
 import org.ldfi.solver.inferred.proto.FailingSets;
 import org.ldfi.solver.inferred.proto.Job;
 import org.ldfi.solver.inferred.proto.Plan;
-import org.ldfi.solver.inferred.proto.Profile;
 
 /**
  * The worker's half of the search with inferred lineage. It advances its own learner as it merges the deltas. A task of an
@@ -74,10 +67,7 @@ public final class InferredWorker implements StrategyWorker {
     private Delta advanceLearner(Delta delta) {
         if (delta.hasProfile()) {
             learner = new Learner(
-                    options,
-                    delta.getProfile(),
-                    learner == null ? 1 : learner.getNextProbeId(),
-                    delta.getProfile().getOffersProbes() ? ProbeMethod::new : FaultMethod::new);
+                    options, delta.getProfile(), learner == null ? 1 : learner.getNextProbeId(), ProbeMethod::new);
         }
         Learner current = Objects.requireNonNull(learner);
         delta.getObservations()
@@ -105,47 +95,7 @@ public final class InferredWorker implements StrategyWorker {
 
     @Override
     public ByteString reduceTrace(Experiment experiment, Evidence evidence, TraceNode root, boolean offersProbes) {
-        if (experiment.faults().size() > 0) {
-            return ByteString.EMPTY;
-        }
-        int attemptCount = (int) evidence.spans().stream()
-                .map(Span::kind)
-                .filter(SpanKind.Rpc.class::isInstance)
-                .count();
-        int pointCount = InjectionPoints.collectPoints(
-                        root, options.filter().kinds(), options.filter().toPredicate())
-                .size();
-        InferenceCost cost = new InferenceCost(options, pointCount, 1 + 2 * attemptCount, offersProbes);
-        return Profile.newBuilder()
-                .setSeed(experiment.seed())
-                .setSpanCount(cost.spanCount())
-                .setPointCount(pointCount)
-                .setHasCheckCommand(evidence.notes() != null && evidence.notes().hasCheckCommand())
-                .setRealTime(evidence.notes() != null)
-                .setOffersProbes(offersProbes)
-                .setObstacle(findObstacle(evidence, root, offersProbes, cost))
-                .build()
-                .toByteString();
-    }
-
-    private static String findObstacle(Evidence evidence, TraceNode root, boolean offersProbes, InferenceCost cost) {
-        RunNotes notes = evidence.notes();
-        if (!offersProbes && notes != null) {
-            return "it does not run probes";
-        }
-        if (!offersProbes && !InferenceCost.hasInputs(evidence)) {
-            return "one of its attempts has no input";
-        }
-        if (root.getEndMs() == root.getStartMs()) {
-            return "its spans have no durations";
-        }
-        if (notes != null && !notes.otherPoints().isEmpty()) {
-            return "repetitions of a run make different calls";
-        }
-        return cost.listUnsupportedKinds(notes != null).stream()
-                .map(kind -> "the fault kind " + kind.getLabel() + " is in scope")
-                .findFirst()
-                .orElse("");
+        return ByteString.EMPTY;
     }
 
     @Override

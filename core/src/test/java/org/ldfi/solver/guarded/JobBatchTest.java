@@ -20,6 +20,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Target;
 import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.Handover;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
@@ -132,12 +133,7 @@ class JobBatchTest {
         }
 
         @Override
-        public void fallBackToWholeRun(String reason) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void distrustAttributes() {
+        public void requestHandover(Handover handover) {
             throw new UnsupportedOperationException();
         }
     }

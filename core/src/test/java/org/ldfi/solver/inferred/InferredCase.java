@@ -27,14 +27,9 @@ public final class InferredCase {
 
     /** Returns the finished search, or throws an {@link AssertionError} if its complete sizes differ from the oracle's. */
     public static Search checkCase(long seed) {
-        return checkCase(seed, true);
-    }
-
-    /** The same, on a target that only injects faults unless it {@code offersProbes}. */
-    public static Search checkCase(long seed, boolean offersProbes) {
         DifferentialCase generated = generateCase(seed);
-        PlainEmulator emulator = new PlainEmulator(generated.mesh(), seed % 4 == 3 ? NOISE_PERCENT : 0);
-        Target target = offersProbes ? emulator : emulator::run;
+        Target target = new PlainEmulator(generated.mesh(), seed % 4 == 3 ? NOISE_PERCENT : 0);
+
         return checkTarget(
                 target,
                 generated.options(),

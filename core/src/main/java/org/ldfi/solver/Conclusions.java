@@ -1,0 +1,78 @@
+package org.ldfi.solver;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What a search has concluded so far: its findings, including those of earlier strategies, and its notices. */
+final class Conclusions {
+    private final SearchOptions options;
+    private final FaultSetTable faultSets;
+    private final ExperimentTable experiments;
+    private final NoteTable notes;
+    private final List<String> notices = new ArrayList<>();
+    /** Confirmed findings whose sets were withdrawn. Their representatives do fail, but may not be minimal. */
+    private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
+
+    private FindingTable findings;
+
+    Conclusions(SearchOptions options, FaultSetTable faultSets, ExperimentTable experiments, NoteTable notes) {
+        this.options = options;
+        this.faultSets = faultSets;
+        this.experiments = experiments;
+        this.notes = notes;
+        this.findings = new FindingTable(options, faultSets, experiments);
+    }
+
+    /** Returns the sets that the current strategy has reported. A withdrawal or a regrouping replaces the table. */
+    FindingTable getTable() {
+        return findings;
+    }
+
+    List<String> getNotices() {
+        return notices;
+    }
+
+    void addNotice(String notice) {
+        notices.add(notice);
+    }
+
+    /** Withdraws every reported set. Confirmed findings stay listed until their size is complete again. */
+    void withdrawSets() {
+        findings.getConfirmedFindings().forEach(finding -> withdrawnFindings.put(finding.id(), finding));
+        findings = new FindingTable(options, faultSets, experiments);
+    }
+
+    void removeFlakySets() {
+        findings = findings.regroupSets(notes::isFlaky);
+    }
+
+    void requestConfirmations(RunRequests requests) {
+        findings.requestConfirmations(requests::requestConfirmation);
+        if (findings.hasMisgroupedSet()) {
+            findings = findings.regroupSets(notes::isFlaky);
+            findings.requestConfirmations(requests::requestConfirmation);
+        }
+    }
+
+    /** Returns the handover that a reported set causes if its run did not fail as predicted. */
+    Optional<Handover> findRefutation() {
+        return Optional.ofNullable(findings.getRefutedExperiment())
+                .map(refuted -> new Handover.FailedModel(
+                        DeterminismCheck.describeExperiment(refuted) + " did not fail as its lineage predicted"));
+    }
+
+    /** Returns the confirmed findings, ordered by their representative sets. */
+    List<Finding> listFindings(int completeSize) {
+        Map<String, Finding> findingsById = new TreeMap<>(withdrawnFindings);
+        // A withdrawn representative within the complete size has been reported again, or is not minimal.
+        findingsById.values().removeIf(finding -> finding.experiment().faults().size() <= completeSize);
+        findings.getConfirmedFindings().forEach(finding -> findingsById.put(finding.id(), finding));
+        return findingsById.values().stream()
+                .sorted(Comparator.comparing(finding -> finding.experiment().faults()))
+                .toList();
+    }
+}

@@ -1,0 +1,189 @@
+package org.ldfi.solver;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+
+/** Runs the current {@link Strategy} of a search, serves its requests, and replaces it after a {@link Handover}. */
+final class StrategyHost implements StrategyContext {
+    private final SearchOptions options;
+    private final SearchPlanner planner;
+    private final ExperimentTable experiments;
+    private final TaskTable tasks;
+    private final NoteTable notes;
+    private final Conclusions conclusions;
+    private final RunRequests requests;
+    private final List<ByteString> deltas = new ArrayList<>();
+
+    private SearchOptions.Mode mode;
+    private @Nullable Strategy strategy;
+    private @Nullable TargetProfile profile;
+    private @Nullable Handover handover;
+
+    StrategyHost(
+            SearchOptions options,
+            ExperimentTable experiments,
+            TaskTable tasks,
+            NoteTable notes,
+            Conclusions conclusions) {
+        this.options = options;
+        this.planner = new SearchPlanner(options);
+        this.experiments = experiments;
+        this.tasks = tasks;
+        this.notes = notes;
+        this.conclusions = conclusions;
+        this.requests = new RunRequests(experiments, tasks, deltas::size);
+        this.mode = options.mode();
+    }
+
+    /** Starts the strategy that {@code factory} creates for the planner's first choice. */
+    void startFirstStrategy(Function<SearchPlanner.Choice, Strategy> factory) {
+        SearchPlanner.Choice choice = planner.chooseFirstSearch();
+        startStrategy(choice.mode(), factory.apply(choice));
+    }
+
+    Strategy getStrategy() {
+        return Objects.requireNonNull(strategy);
+    }
+
+    SearchOptions.Mode getMode() {
+        return mode;
+    }
+
+    List<ByteString> getDeltas() {
+        return deltas;
+    }
+
+    /** Passes the result of the open task {@code run} to the strategy, unless it has had one for that experiment. */
+    void deliverResult(Task.Run run, TaskResult.Ran result) {
+        if (profile == null && run.experiment().equals(options.createProfileRun())) {
+            profile = Objects.requireNonNullElse(result.profile(), TargetProfile.UNANSWERED);
+        }
+        if (handover == null && requests.markDelivered(tasks.getRow(run.id()))) {
+            getStrategy()
+                    .acceptResult(
+                            run.experiment(),
+                            result.judgement(),
+                            result.observation(),
+                            tasks.getRound(run.id()),
+                            result.elapsedMs());
+        }
+    }
+
+    void deliverAnswer(TaskResult.Solved solved) {
+        if (handover == null) {
+            getStrategy().acceptAnswer(solved.taskId(), solved.answer());
+        }
+    }
+
+    /** Does what the strategy's calls left for the end of the step, when all its reports are known. */
+    void finishStep() {
+        conclusions.requestConfirmations(requests);
+        conclusions.findRefutation().ifPresent(this::requestHandover);
+        if (handover == null) {
+            return;
+        }
+        Optional<SearchPlanner.Choice> successor = planner.chooseSuccessor(handover, profile);
+        if (successor.isPresent()) {
+            replaceStrategy(successor.get());
+        } else {
+            requestExperiment(options.createProfileRun(), Purpose.CANDIDATE, 0, 1);
+        }
+    }
+
+    private void replaceStrategy(SearchPlanner.Choice choice) {
+        handover = null;
+        if (choice.notice() != null) {
+            conclusions.addNotice(choice.notice());
+        }
+        conclusions.withdrawSets();
+        requests.cancelRequests();
+        startStrategy(choice.mode(), Strategies.createStrategy(choice, options, profile, this));
+        conclusions.requestConfirmations(requests);
+    }
+
+    private void startStrategy(SearchOptions.Mode newMode, Strategy newStrategy) {
+        // A worker starts with the mode of the options, and follows each switch.
+        if (strategy != null || newMode != mode) {
+            deltas.add(DeltaEnvelope.encodeSwitch(newMode));
+        }
+        mode = newMode;
+        strategy = newStrategy;
+        newStrategy.start();
+    }
+
+    @Override
+    public void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round) {
+        requests.requestRun(
+                experiments.internExperiment(experiment, purpose, round), experiment, purpose, priority, round);
+    }
+
+    @Override
+    public @Nullable Judgement getJudgement(Experiment experiment) {
+        int row = experiments.findRow(experiment);
+        if (!experiments.isCounted(row)) {
+            return null;
+        }
+        // Of the inherited results, a guarded search needs the lineage and a finding needs the current cause.
+        Judgement judgement = experiments.getJudgement(row);
+        return experiments.hasResult(row)
+                        || (mode == SearchOptions.Mode.WHOLE_RUN && judgement.outcome() == Outcome.PASS)
+                ? judgement
+                : null;
+    }
+
+    @Override
+    public int getCountedIndex(Experiment experiment) {
+        return experiments.getCountedIndex(experiments.findRow(experiment));
+    }
+
+    @Override
+    public long requestJob(ByteString job, int priority) {
+        return tasks.openJob(priority, deltas.size(), job);
+    }
+
+    @Override
+    public void cancelJob(long jobId) {
+        tasks.closeTask(jobId);
+    }
+
+    @Override
+    public void publishDelta(ByteString delta) {
+        deltas.add(DeltaEnvelope.wrapDelta(delta));
+    }
+
+    @Override
+    public void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
+        if (!notes.isFlaky(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults))) {
+            conclusions.getTable().addSet(seed, requests, faults, cause, round);
+        }
+    }
+
+    @Override
+    public void withdrawConclusions(String reason) {
+        conclusions.addNotice(reason);
+        conclusions.withdrawSets();
+    }
+
+    @Override
+    public void clearFailingSets() {
+        conclusions.withdrawSets();
+    }
+
+    @Override
+    public void requestHandover(Handover requested) {
+        if (handover == null) {
+            handover = requested;
+        }
+    }
+}
