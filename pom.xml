@@ -95,6 +95,8 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>4.36.2</protocVersion>
+          <!-- The class of a removed message stays here and does not compile, so each release has its own directory. -->
+          <outputDirectory>${project.build.directory}/generated-sources/protobuf-${project.version}</outputDirectory>
           <failOnMissingSources>false</failOnMissingSources>
           <failOnMissingTargets>false</failOnMissingTargets>
           <importPaths>

@@ -84,13 +84,9 @@ final class ExplainCommand extends Subcommand {
 
     private int explainUnderived(
             CampaignDirectory directory, Experiment query, int requestIndex, InferredLineageText inferred) {
-        List<FailingSet> subsets = new ArrayList<>();
-        directory.forEachFailingSet(set -> {
-            if (set.matchesRequest(query.seed(), requestIndex)
-                    && faults.containsAll(set.faults().faults())) {
-                subsets.add(set);
-            }
-        });
+        List<FailingSet> subsets = directory.readFailingSets().findSubsets(query.faults()).stream()
+                .filter(set -> set.matchesRequest(query.seed(), requestIndex))
+                .toList();
         if (subsets.isEmpty() && inferred.coversFaults(query.faults())) {
             printLine("Safe: this set did not run, and the inferred lineage predicts that it passes.");
             inferred.describeFaults(query.faults()).forEach(this::printLine);

@@ -26,9 +26,19 @@ final class FaultSetsCommand extends Subcommand {
     @Option(names = "--finding", paramLabel = "ID", description = "Print only the sets of this finding.")
     private @Nullable String findingId;
 
+    @Option(
+            names = "--write-jsonl",
+            description =
+                    "Instead of printing: write DIR/failing-sets.jsonl, for all seeds and requests, however large it is.")
+    private boolean writesList;
+
     @Override
     public Integer call() {
         CampaignDirectory directory = CampaignDirectory.open(path);
+        if (writesList) {
+            getOut().println(directory.writeSetList());
+            return ExitCode.OK;
+        }
         SearchOptions options = directory.readManifest().options();
         long seed = seedSelector.selectSeed(options.seeds());
         int requestIndex = requestSelector.selectIndex(options.requests());
@@ -38,11 +48,12 @@ final class FaultSetsCommand extends Subcommand {
         if (result.stopReason() != StopReason.COMPLETE) {
             getErr().println(ResultText.describeVerdict(result));
         }
-        directory.forEachFailingSet(set -> {
-            if (set.matchesRequest(seed, requestIndex) && (selectedId == null || selectedId.equals(set.findingId()))) {
-                getOut().print(set.faults() + "\n");
-            }
-        });
+        directory
+                .readFailingSets()
+                .filterLabels(label -> label.matchesRequest(seed, requestIndex)
+                        && (selectedId == null || selectedId.equals(label.findingId())))
+                .streamSets()
+                .forEachOrdered(set -> getOut().print(set.faults() + "\n"));
         return ExitCode.OK;
     }
 }

@@ -26,10 +26,11 @@ import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.store.Verdict;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.CountedExperiment;
-import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.diagram.SetLabel;
 import org.ldfi.targets.TargetSpec;
 
 /** Copies a campaign that has ended from its coordinator to its output directory. */
@@ -59,10 +60,11 @@ final class ResultExporter {
         List<ByteString> deltas = new ArrayList<>();
         client.exportLineageDeltas(campaignId, deltas::add);
         Stream<CountedExperiment> experiments = createStream(sink -> client.exportExperiments(campaignId, sink));
-        Stream<FailingSet> failingSets = createStream(sink -> client.exportFailingSets(campaignId, sink));
+        FailingSetDiagram failingSets = client.exportFailingSets(campaignId);
+        failingSets.countSets(exporter::countFailingSets);
         writer.writeResult(
                 experiments.map(exporter::countExperiment),
-                failingSets.map(exporter::countFailingSet),
+                failingSets,
                 deltas,
                 () -> exporter.createResult(client.exportProgress(campaignId)));
     }
@@ -70,7 +72,8 @@ final class ResultExporter {
     /** Writes a result that holds only what {@code status} does, with no experiments, failing sets or lineage. */
     static void exportStatus(CampaignStatus status, CampaignDirectoryWriter writer) {
         ResultExporter exporter = new ResultExporter(status, writer);
-        writer.writeResult(Stream.empty(), Stream.empty(), List.of(), () -> exporter.createResult(List.of()));
+        writer.writeResult(
+                Stream.empty(), FailingSetDiagram.NO_SETS, List.of(), () -> exporter.createResult(List.of()));
     }
 
     /** Returns a stream that buffers nothing: its terminal operation calls {@code producer}. */
@@ -95,13 +98,12 @@ final class ResultExporter {
                 experiment.probeId());
     }
 
-    private FailingSet countFailingSet(FailingSet set) {
-        if (set.predicted()) {
-            predictedSetCount++;
+    private void countFailingSets(SetLabel label, int size, long count) {
+        if (label.predicted()) {
+            predictedSetCount += count;
         } else {
-            runSetCount++;
+            runSetCount += count;
         }
-        return set;
     }
 
     private CampaignResult createResult(List<ProgressSample> progress) {

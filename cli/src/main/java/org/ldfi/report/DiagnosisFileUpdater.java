@@ -20,6 +20,7 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.trace.CallSite;
 import org.ldfi.report.trace.TraceSource;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /**
  * Fetches the traces that a directory's {@link DiagnosisFile} lacks. A real target only repeats experiments that the
@@ -102,19 +103,18 @@ final class DiagnosisFileUpdater {
                 .limit(MAX_EXPLORATION_COUNT)
                 .toList());
         List<Request> requests = directory.readManifest().options().requests();
-        Set<Fault> seenFaults = new HashSet<>();
+        FailingSetDiagram sets = directory.readFailingSets();
         Set<String> unknownCallPaths = new HashSet<>();
-        List<Experiment> experiments = new ArrayList<>();
-        directory.forEachFailingSet(set -> {
-            boolean hasUnknownCall = set.faults().faults().stream()
-                    .anyMatch(fault -> seenFaults.add(fault)
-                            && graph.findService(fault).isEmpty()
-                            && unknownCallPaths.add(CallGraph.toCallPath(CallSite.getAttemptPath(fault))));
-            if (hasUnknownCall && experiments.size() < MAX_EXPLORATION_COUNT) {
-                experiments.add(
-                        new Experiment(set.seed(), requests.get(set.requests().nextSetBit(0)), set.faults()));
-            }
-        });
+        List<Experiment> experiments = sets.getFaults().stream()
+                .sorted()
+                .filter(fault -> graph.findService(fault).isEmpty()
+                        && unknownCallPaths.add(CallGraph.toCallPath(CallSite.getAttemptPath(fault))))
+                .flatMap(fault -> sets.findSetWith(fault).stream())
+                .map(set ->
+                        new Experiment(set.seed(), requests.get(set.requests().nextSetBit(0)), set.faults()))
+                .distinct()
+                .limit(MAX_EXPLORATION_COUNT)
+                .toList();
         addTraces(experiments);
     }
 

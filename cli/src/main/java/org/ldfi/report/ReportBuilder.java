@@ -26,7 +26,7 @@ import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.InferredLineageText;
 import org.ldfi.report.trace.TraceSource;
-import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** Assembles a {@link Report} from an output directory, and stores there what it learns from traces. */
 public final class ReportBuilder {
@@ -44,12 +44,9 @@ public final class ReportBuilder {
             this.finding = finding;
         }
 
-        void addSet(FailingSet set) {
-            if (set.matchesRequest(finding.seed(), finding.requestIndex())) {
-                countsBySize.merge(set.faults().size(), 1L, Long::sum);
-                if (smallestSets.add(set.faults()) && smallestSets.size() > MAX_SAMPLE_SET_COUNT) {
-                    smallestSets.pollLast();
-                }
+        void addSample(FaultSet faults) {
+            if (smallestSets.add(faults) && smallestSets.size() > MAX_SAMPLE_SET_COUNT) {
+                smallestSets.pollLast();
             }
         }
     }
@@ -87,12 +84,8 @@ public final class ReportBuilder {
         ServiceMapBuilder mapBuilder = new ServiceMapBuilder(
                 new CallGraph(diagnosisFile.calls()),
                 directory.readManifest().options().filter().toPredicate());
-        directory.forEachFailingSet(set -> {
-            mapBuilder.addFailingSet(set);
-            if (summariesById.containsKey(set.findingId())) {
-                Objects.requireNonNull(summariesById.get(set.findingId())).addSet(set);
-            }
-        });
+        mapBuilder.addFailingSets(directory.readFailingSets());
+        summarizeSets(directory.readFailingSets(), summariesById);
         List<Report.Entry> entries = summariesById.values().stream()
                 .map(summary -> createEntry(summary, diagnosisFile, directory))
                 .toList();
@@ -113,6 +106,22 @@ public final class ReportBuilder {
                         .map(Map.Entry::getValue)
                         .toList(),
                 InferredLineageText.describeServices(directory));
+    }
+
+    private static void summarizeSets(FailingSetDiagram sets, Map<String, SetSummary> summariesById) {
+        FailingSetDiagram ownSets = sets.filterLabels(label -> {
+                    SetSummary summary = summariesById.get(label.findingId());
+                    return summary != null
+                            && label.matchesRequest(summary.finding.seed(), summary.finding.requestIndex());
+                })
+                .withoutRequests();
+        ownSets.countSets((label, size, count) -> Objects.requireNonNull(summariesById.get(label.findingId()))
+                .countsBySize
+                .merge(size, count, Long::sum));
+        ownSets.visitSmallestSets(
+                MAX_SAMPLE_SET_COUNT,
+                set -> Objects.requireNonNull(summariesById.get(set.findingId()))
+                        .addSample(set.faults()));
     }
 
     /**

@@ -36,8 +36,7 @@ class OutputDirectoryFuzzTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"campaign.json", "experiments.jsonl", "failing-sets.jsonl", "lineage.bin", "checksums.json"})
+    @ValueSource(strings = {"campaign.json", "experiments.jsonl", "failing-sets.bin", "lineage.bin", "checksums.json"})
     void damagedDataFileIsRefusedOrChangesNoAnswer(String name) throws Exception {
         List<Object[]> commands = List.of(
                 new Object[] {"fault-sets", output},

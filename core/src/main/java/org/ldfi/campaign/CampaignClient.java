@@ -31,10 +31,10 @@ import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.CountedExperiment;
-import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.FailingSetCodec;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.proto.CountedExperimentMessage;
 import org.ldfi.solver.proto.FindingMessage;
 
@@ -152,12 +152,10 @@ public final class CampaignClient {
                         SolverCodec.parseMessage(CountedExperimentMessage.parser(), item))));
     }
 
-    /** Passes each minimal failing set to {@code consumer}, in the order of the lines that are printed. */
-    public void exportFailingSets(long campaignId, Consumer<FailingSet> consumer) {
-        exportSection(
-                campaignId,
-                ExportSection.EXPORT_SECTION_FAILING_SETS,
-                item -> FailingSetCodec.decodeItem(item).forEach(consumer));
+    public FailingSetDiagram exportFailingSets(long campaignId) {
+        List<ByteString> items = new ArrayList<>();
+        exportSection(campaignId, ExportSection.EXPORT_SECTION_FAILING_SETS, items::add);
+        return FailingSetCodec.decodeItems(items);
     }
 
     public void exportLineageDeltas(long campaignId, Consumer<ByteString> consumer) {

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 /** What a search has concluded so far: its findings, including those of earlier strategies, and its notices. */
 final class Conclusions {
     private final SearchOptions options;
-    private final FaultSetTable faultSets;
     private final ExperimentTable experiments;
     private final NoteTable notes;
     private final List<String> notices = new ArrayList<>();
@@ -19,12 +18,11 @@ final class Conclusions {
 
     private FindingTable findings;
 
-    Conclusions(SearchOptions options, FaultSetTable faultSets, ExperimentTable experiments, NoteTable notes) {
+    Conclusions(SearchOptions options, ExperimentTable experiments, NoteTable notes) {
         this.options = options;
-        this.faultSets = faultSets;
         this.experiments = experiments;
         this.notes = notes;
-        this.findings = new FindingTable(options, faultSets, experiments);
+        this.findings = new FindingTable(options, experiments);
     }
 
     /** Returns the sets that the current strategy has reported. A withdrawal or a regrouping replaces the table. */
@@ -43,7 +41,7 @@ final class Conclusions {
     /** Withdraws every reported set. Confirmed findings stay listed until their size is complete again. */
     void withdrawSets() {
         findings.getConfirmedFindings().forEach(finding -> withdrawnFindings.put(finding.id(), finding));
-        findings = new FindingTable(options, faultSets, experiments);
+        findings = new FindingTable(options, experiments);
     }
 
     void removeFlakySets() {

@@ -1,80 +1,78 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
-import org.ldfi.model.Interner;
+import org.ldfi.solver.diagram.DiagramBuilder;
+import org.ldfi.solver.diagram.DiagramCodec;
+import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.diagram.SetLabel;
+import org.ldfi.solver.proto.DiagramMessage;
 import org.ldfi.solver.proto.FailingSetBlock;
 import org.ldfi.solver.proto.FailingSetMessage;
 
-/** Converts failing sets to and from the items of an export. A campaign can have millions, which share few faults and requests. */
+/** Converts failing sets to the items of an export, and the items that any release archived back to failing sets. */
 public final class FailingSetCodec {
-    static final int SETS_PER_BLOCK = 2048;
+    /** Items are stored and sent in chunks of 1 MiB, which several items should fill evenly. */
+    static final int MAX_ITEM_BYTE_COUNT = 128 << 10;
 
     private FailingSetCodec() {}
 
-    public static Stream<ByteString> encodeItems(Stream<FailingSet> sets) {
-        return Stream.iterate(sets.iterator(), Iterator::hasNext, remaining -> remaining)
-                .map(FailingSetCodec::encodeBlock);
+    public static Stream<ByteString> encodeItems(FailingSetDiagram sets) {
+        ByteString bytes = sets.countSets() == 0
+                ? ByteString.EMPTY
+                : DiagramCodec.encodeDiagram(sets).toByteString();
+        return IntStream.iterate(0, offset -> offset < bytes.size(), offset -> offset + MAX_ITEM_BYTE_COUNT)
+                .mapToObj(offset -> bytes.substring(offset, Math.min(bytes.size(), offset + MAX_ITEM_BYTE_COUNT)))
+                .map(part -> FailingSetMessage.newBuilder()
+                        .setDiagramPart(part)
+                        .build()
+                        .toByteString());
     }
 
-    public static List<FailingSet> decodeItem(ByteString item) {
-        FailingSetMessage message = SolverCodec.parseMessage(FailingSetMessage.parser(), item);
-        if (!message.hasBlock()) {
-            return List.of(decodeSet(message));
+    /** Decodes all the items of one export. */
+    public static FailingSetDiagram decodeItems(List<ByteString> items) {
+        DiagramBuilder listedSets = new DiagramBuilder();
+        ByteString diagram = ByteString.EMPTY;
+        for (ByteString item : items) {
+            FailingSetMessage message = SolverCodec.parseMessage(FailingSetMessage.parser(), item);
+            if (message.hasDiagramPart()) {
+                diagram = diagram.concat(message.getDiagramPart());
+            } else if (message.hasBlock()) {
+                decodeBlock(message.getBlock(), listedSets);
+            } else {
+                listedSets.addSet(decodeLabel(message), FaultSet.parse(message.getFaultIdsList()));
+            }
         }
-        FailingSetBlock block = message.getBlock();
+        return diagram.isEmpty()
+                ? listedSets.build()
+                : DiagramCodec.decodeDiagram(SolverCodec.parseMessage(DiagramMessage.parser(), diagram));
+    }
+
+    private static void decodeBlock(FailingSetBlock block, DiagramBuilder sets) {
         List<Fault> faults = block.getFaultIdsList().stream().map(Fault::parse).toList();
-        List<FailingSet> headers =
-                block.getHeadersList().stream().map(FailingSetCodec::decodeSet).toList();
-        List<FailingSet> sets = new ArrayList<>();
+        List<SetLabel> labels = block.getHeadersList().stream()
+                .map(FailingSetCodec::decodeLabel)
+                .toList();
         int offset = 0;
         while (offset < block.getRowsCount()) {
-            FailingSet header = headers.get(block.getRows(offset++));
+            SetLabel label = labels.get(block.getRows(offset++));
             Fault[] members = new Fault[block.getRows(offset++)];
             for (int index = 0; index < members.length; index++) {
                 members[index] = faults.get(block.getRows(offset++));
             }
-            sets.add(replaceFaults(header, FaultSet.of(members)));
+            sets.addSet(label, FaultSet.of(members));
         }
-        return sets;
     }
 
-    private static ByteString encodeBlock(Iterator<FailingSet> sets) {
-        Interner<Fault> faults = new Interner<>();
-        Interner<FailingSet> headers = new Interner<>();
-        FailingSetBlock.Builder block = FailingSetBlock.newBuilder();
-        for (int count = 0; count < SETS_PER_BLOCK && sets.hasNext(); count++) {
-            FailingSet set = sets.next();
-            block.addRows(headers.internValue(replaceFaults(set, FaultSet.EMPTY)))
-                    .addRows(set.faults().size());
-            set.faults().faults().forEach(fault -> block.addRows(faults.internValue(fault)));
-        }
-        faults.getValues().forEach(fault -> block.addFaultIds(fault.getId()));
-        for (FailingSet header : headers.getValues()) {
-            block.addHeadersBuilder()
-                    .setSeed(header.seed())
-                    .setRequests(SolverCodec.encodeBitSet(header.requests()))
-                    .setFindingId(header.findingId())
-                    .setPredicted(header.predicted());
-        }
-        return FailingSetMessage.newBuilder().setBlock(block).build().toByteString();
-    }
-
-    private static FailingSet decodeSet(FailingSetMessage message) {
-        return new FailingSet(
+    private static SetLabel decodeLabel(FailingSetMessage message) {
+        return new SetLabel(
                 message.getSeed(),
                 SolverCodec.decodeBitSet(message.getRequests()),
-                FaultSet.parse(message.getFaultIdsList()),
                 message.getFindingId(),
                 message.getPredicted());
-    }
-
-    private static FailingSet replaceFaults(FailingSet set, FaultSet faults) {
-        return new FailingSet(set.seed(), set.requests(), faults, set.findingId(), set.predicted());
     }
 }

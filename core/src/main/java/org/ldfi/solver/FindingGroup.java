@@ -1,16 +1,16 @@
 package org.ldfi.solver;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
+import org.ldfi.solver.diagram.SetLabel;
 
 /** The reported sets of one cause, and those of them that are selected to run. */
 final class FindingGroup {
@@ -24,7 +24,10 @@ final class FindingGroup {
 
     private final String id;
     private final int confirmCount;
-    private final Int2LongOpenHashMap setCountsByScopeId = new Int2LongOpenHashMap();
+    /** For each seed, the number of sets by request index. */
+    private final Map<Long, long[]> setCountsBySeed = new HashMap<>();
+
+    private final BitSet affectedRequests = new BitSet();
     private final NavigableSet<Sample> samples = new TreeSet<>(SAMPLE_ORDER);
     /** The samples whose result is still needed. */
     private final NavigableSet<Sample> uncheckedSamples = new TreeSet<>(SAMPLE_ORDER);
@@ -36,9 +39,18 @@ final class FindingGroup {
         this.confirmCount = Math.max(1, confirmCount);
     }
 
-    /** Counts a reported set, and returns whether it is selected: one of the {@code confirmCount} smallest so far. */
-    boolean addSet(int scopeId, Sample sample) {
-        setCountsByScopeId.addTo(scopeId, 1);
+    /** Counts {@code count} sets that are new for the seed and the requests of {@code label}. */
+    void countSets(SetLabel label, long count, int requestCount) {
+        long[] counts = setCountsBySeed.computeIfAbsent(label.seed(), absent -> new long[requestCount]);
+        BitSet requests = label.requests();
+        for (int index = requests.nextSetBit(0); index >= 0; index = requests.nextSetBit(index + 1)) {
+            counts[index] += count;
+        }
+        affectedRequests.or(requests);
+    }
+
+    /** Returns whether {@code sample} is selected: one of the {@code confirmCount} smallest so far. */
+    boolean offerSample(Sample sample) {
         if (confirmCount != Integer.MAX_VALUE) {
             // A limited selection holds each fault set once, with its first seed and request.
             Sample lower = samples.floor(sample);
@@ -91,19 +103,17 @@ final class FindingGroup {
         return id;
     }
 
-    Finding createFinding(Sample sample, Judgement judgement, FailingSetTable sets) {
-        Cause cause = Objects.requireNonNull(judgement.cause());
-        long faultSetCount = 0;
-        BitSet affectedRequests = new BitSet();
-        for (Int2LongMap.Entry entry : setCountsByScopeId.int2LongEntrySet()) {
-            FailingSetTable.Scope scope = sets.getScope(entry.getIntKey());
-            affectedRequests.or(scope.requests());
-            if (scope.seed() == sample.experiment().seed() && scope.requests().get(sample.requestIndex())) {
-                faultSetCount += entry.getLongValue();
-            }
-        }
+    Finding createFinding(Sample sample, Judgement judgement) {
+        long[] counts =
+                Objects.requireNonNull(setCountsBySeed.get(sample.experiment().seed()));
         return new Finding(
-                id, cause, sample.experiment(), sample.requestIndex(), judgement, faultSetCount, affectedRequests);
+                id,
+                Objects.requireNonNull(judgement.cause()),
+                sample.experiment(),
+                sample.requestIndex(),
+                judgement,
+                counts[sample.requestIndex()],
+                (BitSet) affectedRequests.clone());
     }
 
     private static boolean hasSameFaults(@Nullable Sample left, Sample right) {

@@ -4,19 +4,21 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
-import org.ldfi.model.Interner;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.solver.FindingGroup.Sample;
+import org.ldfi.solver.diagram.DiagramBuilder;
+import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.diagram.SetLabel;
 
 /** Groups the reported failing sets by cause, and tracks the runs that confirm each group. */
 final class FindingTable {
@@ -29,43 +31,71 @@ final class FindingTable {
 
     private final SearchOptions options;
     private final ExperimentTable experiments;
-    private final FaultSetTable faultSets;
-    private final FailingSetTable sets;
-    private final Map<Cause, String> findingIdsByCause = new HashMap<>();
-    private final Interner<String> findingIds = new Interner<>();
-    private final List<FindingGroup> groups = new ArrayList<>();
+    private final DiagramBuilder sets = new DiagramBuilder();
+    /** The requests that a run stands for, if its set was reported by itself. A label may unite several such reports. */
+    private final Map<Experiment, BitSet> requestsByRun = new HashMap<>();
+
+    private final Map<String, FindingGroup> groupsById = new LinkedHashMap<>();
     private final List<Selection> newSelections = new ArrayList<>();
     private final Int2ObjectOpenHashMap<Selection> awaitedSelectionsByRow = new Int2ObjectOpenHashMap<>();
     private @Nullable Experiment refutedExperiment;
     private @Nullable Sample misgroupedSample;
     private int lastRound;
+    /** The sets that were reported one by one in round {@link #pendingRound}, and are not yet among {@link #sets}. */
+    private @Nullable DiagramBuilder pendingSets;
 
-    FindingTable(SearchOptions options, FaultSetTable faultSets, ExperimentTable experiments) {
+    private int pendingRound;
+    private @Nullable FailingSetDiagram confirmedSets;
+
+    FindingTable(SearchOptions options, ExperimentTable experiments) {
         this.options = options;
         this.experiments = experiments;
-        this.faultSets = faultSets;
-        this.sets = new FailingSetTable(faultSets);
     }
 
     void addSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
-        addSet(seed, requests, faults, getFindingId(cause), round);
+        if (round != pendingRound) {
+            addPendingSets();
+        }
+        pendingRound = round;
+        pendingSets = pendingSets == null ? new DiagramBuilder() : pendingSets;
+        pendingSets.addSet(seed, requests, faults, cause);
+        Experiment experiment = createExperiment(seed, requests, faults);
+        if (experiments.isCounted(experiments.findRow(experiment))) {
+            requestsByRun.putIfAbsent(experiment, (BitSet) requests.clone());
+        }
     }
 
-    private void addSet(long seed, BitSet requests, FaultSet faults, String findingId, int round) {
+    /** Adds {@code reported}, except for the seeds and requests for which a set was added before. */
+    void addSets(FailingSetDiagram reported, int round) {
+        addPendingSets();
         lastRound = Math.max(lastRound, round);
-        int groupId = findingIds.internValue(findingId);
-        if (groupId == groups.size()) {
-            groups.add(new FindingGroup(findingId, options.confirmCount()));
-        }
-        FindingGroup group = groups.get(groupId);
-        Sample sample = new Sample(createExperiment(seed, requests, faults), requests.nextSetBit(0), round);
-        if (group.addSet(sets.addSet(seed, requests, faults, groupId), sample)) {
-            newSelections.add(new Selection(group, sample));
+        confirmedSets = null;
+        FailingSetDiagram added = sets.addDiagram(reported);
+        added.countSets((label, size, count) -> getGroup(label.findingId())
+                .countSets(label, count, options.requests().size()));
+        added.visitSmallestSets(Math.max(1, options.confirmCount()), set -> {
+            FindingGroup group = getGroup(set.findingId());
+            Sample sample = new Sample(
+                    createExperiment(set.seed(), set.requests(), set.faults()),
+                    set.requests().nextSetBit(0),
+                    round);
+            if (group.offerSample(sample)) {
+                newSelections.add(new Selection(group, sample));
+            }
+        });
+    }
+
+    private void addPendingSets() {
+        DiagramBuilder pending = pendingSets;
+        if (pending != null) {
+            pendingSets = null;
+            addSets(pending.build(), pendingRound);
         }
     }
 
     /** Requests runs for the sets that were selected since the last call and have not been displaced. */
     void requestConfirmations(ConfirmationRequester requester) {
+        addPendingSets();
         for (Selection selection : newSelections) {
             Sample sample = selection.sample();
             if (selection.group().isUnchecked(sample)) {
@@ -84,12 +114,13 @@ final class FindingTable {
 
     /** Compares the result of {@code row}, if it is a selected set and has one, with the reported cause. */
     void checkResult(int row) {
+        confirmedSets = null;
         Selection selection = awaitedSelectionsByRow.get(row);
         if (selection == null || !experiments.hasResult(row)) {
             return;
         }
         Cause cause = experiments.getJudgement(row).cause();
-        if (cause == null || !selection.group().getId().equals(getFindingId(cause))) {
+        if (cause == null || !selection.group().getId().equals(cause.computeId())) {
             if (cause != null && cause.kind() == Outcome.MISSING_EVIDENCE) {
                 // Lineage predicts spans that a run may lose, so this set fails as predicted but shows another origin.
                 misgroupedSample = selection.sample();
@@ -115,20 +146,43 @@ final class FindingTable {
      */
     FindingTable regroupSets(Predicate<Experiment> isFlaky) {
         int round = misgroupedSample == null ? lastRound : misgroupedSample.round() + 1;
-        FindingTable table = new FindingTable(options, faultSets, experiments);
-        for (int row = 0; row < sets.size(); row++) {
-            FailingSet set = createFailingSet(row);
-            Experiment experiment = createExperiment(set.seed(), set.requests(), set.faults());
-            if (isFlaky.test(experiment)) {
-                continue;
-            }
-            Judgement judgement = experiments.findJudgement(experiment);
+        addPendingSets();
+        FailingSetDiagram reported = sets.build();
+        DiagramBuilder regrouped = new DiagramBuilder();
+        DiagramBuilder flaky = new DiagramBuilder();
+        for (int index = 0; index < experiments.getExperimentCount(); index++) {
+            Experiment run = experiments.getCountedExperiment(index).experiment();
+            Judgement judgement = experiments.findJudgement(run);
             Cause cause = judgement == null ? null : judgement.cause();
-            String findingId =
-                    cause != null && cause.kind() == Outcome.MISSING_EVIDENCE ? getFindingId(cause) : set.findingId();
-            table.addSet(set.seed(), set.requests(), set.faults(), findingId, round);
+            if (isFlaky.test(run)) {
+                findRequests(reported, run)
+                        .ifPresent(
+                                requests -> flaky.addSet(new SetLabel(run.seed(), requests, "", true), run.faults()));
+            } else if (cause != null && cause.kind() == Outcome.MISSING_EVIDENCE) {
+                findRequests(reported, run)
+                        .ifPresent(requests -> regrouped.addSet(run.seed(), requests, run.faults(), cause));
+            }
         }
+        regrouped.addDiagram(reported);
+        regrouped.removeDiagram(flaky.build());
+        FindingTable table = new FindingTable(options, experiments);
+        table.requestsByRun.putAll(requestsByRun);
+        table.addSets(regrouped.build(), round);
         return table;
+    }
+
+    /** Returns the requests for which {@code run} stands, if it is the run of a set of {@code reported}. */
+    private Optional<BitSet> findRequests(FailingSetDiagram reported, Experiment run) {
+        return Optional.ofNullable(requestsByRun.get(run))
+                .or(() -> findLabel(reported, run).map(SetLabel::requests));
+    }
+
+    private Optional<SetLabel> findLabel(FailingSetDiagram reported, Experiment run) {
+        return reported.findSubsets(run.faults()).stream()
+                .filter(set -> createExperiment(set.seed(), set.requests(), set.faults())
+                        .equals(run))
+                .map(FailingSet::toLabel)
+                .findFirst();
     }
 
     /** Returns a reported set that ran and did not fail with its reported cause, or null. */
@@ -140,7 +194,7 @@ final class FindingTable {
     /** Returns the largest size up to which no selected set still needs a result. */
     int getConfirmedSize() {
         int uncheckedSize = Integer.MAX_VALUE;
-        for (FindingGroup group : groups) {
+        for (FindingGroup group : groupsById.values()) {
             uncheckedSize = Math.min(uncheckedSize, group.getUncheckedSize());
         }
         return uncheckedSize - 1;
@@ -148,46 +202,47 @@ final class FindingTable {
 
     List<Finding> getConfirmedFindings() {
         List<Finding> findings = new ArrayList<>();
-        for (FindingGroup group : groups) {
+        for (FindingGroup group : groupsById.values()) {
             Sample sample = group.getConfirmedSample();
             if (sample != null) {
                 int row = experiments.findRow(sample.experiment());
-                findings.add(group.createFinding(sample, experiments.getJudgement(row), sets));
+                findings.add(group.createFinding(sample, experiments.getJudgement(row)));
             }
         }
         return findings;
     }
 
-    int getSetCount() {
-        return sets.size();
+    long getSetCount() {
+        addPendingSets();
+        return sets.countSets();
     }
 
-    /** Returns the sets of confirmed findings whose scope is accepted, in the order of their printed lines. */
-    Stream<FailingSet> streamSets(Predicate<FailingSetTable.Scope> isAccepted) {
-        IntStream rows = IntStream.range(0, sets.size())
-                .filter(row -> groups.get(sets.getGroupId(row)).getConfirmedSample() != null
-                        && isAccepted.test(sets.getScopeOfRow(row)));
-        return sets.sortRows(rows).mapToObj(this::createFailingSet);
+    /** Returns the sets of the confirmed findings, of which those that have a result are not marked as predicted. */
+    FailingSetDiagram getConfirmedSets() {
+        if (confirmedSets == null) {
+            FailingSetDiagram predicted = sets.build()
+                    .filterLabels(label -> getGroup(label.findingId()).getConfirmedSample() != null);
+            DiagramBuilder marked = new DiagramBuilder();
+            for (int index = 0; index < experiments.getExperimentCount(); index++) {
+                CountedExperiment counted = experiments.getCountedExperiment(index);
+                Experiment run = counted.experiment();
+                if (counted.judgement().outcome() != Outcome.PASS && experiments.findJudgement(run) != null) {
+                    findLabel(predicted, run)
+                            .map(label -> new SetLabel(label.seed(), label.requests(), label.findingId(), false))
+                            .ifPresent(label -> marked.addSet(label, run.faults()));
+                }
+            }
+            marked.addDiagram(predicted);
+            confirmedSets = marked.build();
+        }
+        return confirmedSets;
     }
 
-    private String getFindingId(Cause cause) {
-        return findingIdsByCause.computeIfAbsent(cause, Finding::computeId);
+    private FindingGroup getGroup(String findingId) {
+        return groupsById.computeIfAbsent(findingId, id -> new FindingGroup(id, options.confirmCount()));
     }
 
     private Experiment createExperiment(long seed, BitSet requests, FaultSet faults) {
         return new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults);
-    }
-
-    private FailingSet createFailingSet(int row) {
-        FailingSetTable.Scope scope = sets.getScopeOfRow(row);
-        FaultSet faults = sets.getFaults(row);
-        Experiment experiment = createExperiment(scope.seed(), scope.requests(), faults);
-        boolean predicted = !experiments.hasResult(experiments.findRow(experiment));
-        return new FailingSet(
-                scope.seed(),
-                scope.requests(),
-                faults,
-                groups.get(sets.getGroupId(row)).getId(),
-                predicted);
     }
 }

@@ -44,19 +44,6 @@ public final class IntSequenceTable {
         return Arrays.binarySearch(elements.elements(), offsets.getInt(id), offsets.getInt(id + 1), element) >= 0;
     }
 
-    /** Compares two sequences lexicographically, by the {@code ranks} of their elements. */
-    int compareSequences(int leftId, int rightId, int[] ranks) {
-        int left = offsets.getInt(leftId);
-        int right = offsets.getInt(rightId);
-        int leftLength = offsets.getInt(leftId + 1) - left;
-        int rightLength = offsets.getInt(rightId + 1) - right;
-        int index = Arrays.mismatch(
-                elements.elements(), left, left + leftLength, elements.elements(), right, right + rightLength);
-        return index < 0 || index == Math.min(leftLength, rightLength)
-                ? leftLength - rightLength
-                : ranks[elements.getInt(left + index)] - ranks[elements.getInt(right + index)];
-    }
-
     public IntSequenceTable copyTable() {
         IntSequenceTable copy = new IntSequenceTable();
         for (int id = 0; id < size(); id++) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /**
  * The coordinator's half of a search: a deterministic fold over task results. Two instances that get the same sequence
@@ -79,7 +80,7 @@ public final class Search {
         this.options = options;
 
         this.tasks = new TaskTable(maxExperiments, options.workerCount());
-        this.conclusions = new Conclusions(options, faultSets, experiments, notes);
+        this.conclusions = new Conclusions(options, experiments, notes);
         this.host = new StrategyHost(options, experiments, tasks, notes, conclusions);
         inherited.forEachOrdered(this::inheritResult);
         if (getExperimentCount() > 0) {
@@ -256,16 +257,21 @@ public final class Search {
         return IntStream.range(fromIndex, experiments.getExperimentCount()).mapToObj(experiments::getCountedExperiment);
     }
 
+    /** Returns the minimal failing sets of the confirmed findings. */
+    public FailingSetDiagram getFailingSets() {
+        return conclusions.getTable().getConfirmedSets();
+    }
+
     /** Streams the minimal failing sets of all seeds and requests, in the order of their printed lines. */
     public Stream<FailingSet> streamFailingSets() {
-        return conclusions.getTable().streamSets(scope -> true);
+        return getFailingSets().streamSets();
     }
 
     /** Streams the minimal failing sets of one seed and request, as {@code ldfi fault-sets} prints them. */
     public Stream<FailingSet> streamFailingSets(long seed, int requestIndex) {
-        return conclusions
-                .getTable()
-                .streamSets(scope -> scope.seed() == seed && scope.requests().get(requestIndex));
+        return getFailingSets()
+                .filterLabels(label -> label.matchesRequest(seed, requestIndex))
+                .streamSets();
     }
 
     private Effect applyAnswer(TaskResult.Solved solved) {

@@ -7,6 +7,7 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** What a {@link Strategy} may ask of the search. No method calls back into the strategy. */
 public interface StrategyContext {
@@ -30,12 +31,15 @@ public interface StrategyContext {
     void publishDelta(ByteString delta);
 
     /**
-     * Reports a set that is known to be minimal and that failed or is predicted to fail, once for each request.
+     * Reports a set that is known to be minimal and that failed or is predicted to fail. For each request the first report counts.
      *
      * @param requests the indexes of the requests for which it is a minimal failing set
      * @param round the round of the last experiment that this conclusion needed
      */
     void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round);
+
+    /** Reports every set of {@code sets} as {@link #reportFailingSet} does, at the cost of the diagram's nodes. */
+    void reportFailingSets(FailingSetDiagram sets, int round);
 
     /** Withdraws every reported set, because the target contradicted a promise. The user sees {@code reason}. */
     void withdrawConclusions(String reason);

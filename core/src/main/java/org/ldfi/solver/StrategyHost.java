@@ -13,6 +13,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** Runs the current {@link Strategy} of a search, serves its requests, and replaces it after a {@link Handover}. */
 final class StrategyHost implements StrategyContext {
@@ -167,6 +168,11 @@ final class StrategyHost implements StrategyContext {
         if (!notes.isFlaky(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults))) {
             conclusions.getTable().addSet(seed, requests, faults, cause, round);
         }
+    }
+
+    @Override
+    public void reportFailingSets(FailingSetDiagram sets, int round) {
+        conclusions.getTable().addSets(sets, round);
     }
 
     @Override

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.model.Cause;
@@ -19,6 +18,8 @@ import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
+import org.ldfi.solver.diagram.DiagramBuilder;
+import org.ldfi.solver.diagram.SetLabel;
 import org.ldfi.solver.proto.FailingSetMessage;
 
 class SolverCodecTest {
@@ -71,28 +72,39 @@ class SolverCodecTest {
     }
 
     @Test
-    void failingSetsSurviveEncodingAcrossBlocks() {
+    void failingSetsSurviveEncodingAcrossItems() {
         SplittableRandom random = new SplittableRandom(1);
-        List<FailingSet> sets = Stream.generate(() -> new FailingSet(
-                        random.nextInt(2),
-                        BitSet.valueOf(new long[] {random.nextInt(1, 4)}),
-                        FaultSet.parse(random.ints(random.nextInt(4), 0, 50)
-                                .mapToObj(index -> "crash:store." + index)
-                                .toList()),
-                        "id" + random.nextInt(2),
-                        random.nextBoolean()))
-                .limit(2 * FailingSetCodec.SETS_PER_BLOCK + 1)
-                .toList();
+        DiagramBuilder builder = new DiagramBuilder();
+        for (int index = 0; index < 50_000; index++) {
+            BitSet requests = BitSet.valueOf(new long[] {random.nextInt(1, 4)});
+            builder.addSet(
+                    new SetLabel(random.nextInt(2), requests, "id" + random.nextInt(2), random.nextBoolean()),
+                    FaultSet.parse(random.ints(3, 0, 500)
+                            .mapToObj(number -> "crash:store." + number)
+                            .toList()));
+        }
 
-        List<ByteString> items = FailingSetCodec.encodeItems(sets.stream()).toList();
+        List<ByteString> items = FailingSetCodec.encodeItems(builder.build()).toList();
 
-        assertThat(items).hasSize(3);
-        assertThat(items.stream()
-                        .map(FailingSetCodec::decodeItem)
-                        .flatMap(List::stream)
-                        .toList())
-                .isEqualTo(sets);
-        assertThat(FailingSetCodec.encodeItems(sets.stream()).skip(2)).containsExactly(items.get(2));
+        assertThat(items).hasSizeGreaterThan(1);
+        assertThat(FailingSetCodec.decodeItems(items).streamSets().toList())
+                .isEqualTo(builder.build().streamSets().toList());
+    }
+
+    @Test
+    void aBlockOfAnEarlierReleaseHoldsSeveralFailingSets() {
+        FailingSetMessage.Builder message = FailingSetMessage.newBuilder();
+        message.getBlockBuilder()
+                .addAllFaultIds(List.of("crash:b.0", "crash:a.0"))
+                .addAllRows(List.of(0, 1, 0, 0, 1, 1))
+                .addHeadersBuilder()
+                .setRequests(ByteString.copyFrom(new byte[] {1}))
+                .setFindingId("id");
+
+        assertThat(FailingSetCodec.decodeItems(List.of(message.build().toByteString()))
+                        .streamSets())
+                .extracting(set -> set.findingId() + " " + set.faults())
+                .containsExactly("id crash:a.0", "id crash:b.0");
     }
 
     @Test
@@ -104,7 +116,7 @@ class SolverCodecTest {
                 .setFindingId("id")
                 .build();
 
-        assertThat(FailingSetCodec.decodeItem(message.toByteString()))
+        assertThat(FailingSetCodec.decodeItems(List.of(message.toByteString())).streamSets())
                 .containsExactly(new FailingSet(3, BitSet.valueOf(new long[] {5}), EXPERIMENT.faults(), "id", false));
     }
 

@@ -6,8 +6,8 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.ldfi.model.FaultSet;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.diagram.DiagramCodec;
 import org.ldfi.solver.guarded.GuardedWorker;
-import org.ldfi.solver.guarded.proto.FailingGroup;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
@@ -61,13 +61,10 @@ enum Design {
                         .setLineageVersion(version)
                         .build();
                 JobAnswer answer = SolverCodec.parseMessage(JobAnswer.parser(), worker.solveJob(job.toByteString()));
-                for (FailingGroup group : answer.getFailingGroupsList()) {
-                    List<String> ids = group.getFaultsList().stream()
-                            .map(answer::getFaultIds)
-                            .toList();
-                    for (int index = 0; index < group.getSetCount(); index++) {
-                        sets.add(FaultSet.parse(ids.subList(index * size, (index + 1) * size)));
-                    }
+                if (answer.hasFailingSets()) {
+                    DiagramCodec.decodeDiagram(answer.getFailingSets())
+                            .streamSets()
+                            .forEach(set -> sets.add(set.faults()));
                 }
             }
             return new Answer(sets.stream().distinct().toList(), "");

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Request;
 import org.ldfi.report.compare.Comparison.Change;
 import org.ldfi.report.compare.Comparison.Rerun;
 import org.ldfi.report.compare.Comparison.Status;
@@ -18,8 +19,8 @@ import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.TraceSource;
-import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /**
  * Compares a campaign with its baseline. A finding is resolved only on evidence that its fault set now passes: a
@@ -68,11 +69,9 @@ public final class CampaignComparer {
         openChangesById.keySet().removeAll(presentIds);
         this.absentChanges = List.copyOf(openChangesById.values());
         if (!absentChanges.isEmpty()) {
-            int[] requestIndexes = absentChanges.stream()
-                    .mapToInt(change ->
-                            options.requests().indexOf(change.finding().request()))
-                    .toArray();
-            current.forEachFailingSet(set -> recordFailingSet(set, requestIndexes));
+            FailingSetDiagram sets = current.readFailingSets();
+            sets.countSets((label, size, count) -> failingSetIds.add(label.findingId()));
+            absentChanges.forEach(change -> recordMaskingId(change.finding(), sets, options.requests()));
         }
     }
 
@@ -145,17 +144,12 @@ public final class CampaignComparer {
         return new Change(Status.NEW, finding, result.startedAt(), explanation);
     }
 
-    private void recordFailingSet(FailingSet set, int[] requestIndexes) {
-        failingSetIds.add(set.findingId());
-        for (int index = 0; index < requestIndexes.length; index++) {
-            FindingRecord finding = absentChanges.get(index).finding();
-            if (set.seed() == finding.seed()
-                    && requestIndexes[index] >= 0
-                    && set.requests().get(requestIndexes[index])
-                    && finding.faults().faults().containsAll(set.faults().faults())) {
-                maskingIdsById.putIfAbsent(finding.id(), set.findingId());
-            }
-        }
+    private void recordMaskingId(FindingRecord finding, FailingSetDiagram sets, List<Request> requests) {
+        int requestIndex = requests.indexOf(finding.request());
+        sets.findSubsets(finding.faults()).stream()
+                .filter(set -> requestIndex >= 0 && set.matchesRequest(finding.seed(), requestIndex))
+                .findFirst()
+                .ifPresent(set -> maskingIdsById.put(finding.id(), set.findingId()));
     }
 
     private Change judgeAbsence(Change earlier, Optional<Rerun> rerun) {

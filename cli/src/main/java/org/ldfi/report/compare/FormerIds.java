@@ -4,11 +4,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.ldfi.model.FaultSet;
 import org.ldfi.model.RunNotes;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
+import org.ldfi.solver.diagram.DiagramBuilder;
 
 /** Recognizes the findings that a baseline of release 0.1.0 holds under other ids, because it grouped causes coarsely. */
 final class FormerIds {
@@ -30,14 +30,17 @@ final class FormerIds {
         }
         Map<String, String> formerIdsById = new HashMap<>();
         if (!candidates.isEmpty()) {
-            Map<FaultSet, String> baselineIdsBySet = new HashMap<>();
-            baseline.forEachFailingSet(set -> baselineIdsBySet.put(set.faults(), set.findingId()));
-            current.forEachFailingSet(set -> {
-                String formerId = candidates.get(set.findingId());
-                if (formerId != null && formerId.equals(baselineIdsBySet.get(set.faults()))) {
-                    formerIdsById.put(set.findingId(), formerId);
-                }
-            });
+            DiagramBuilder renamed = new DiagramBuilder();
+            renamed.addDiagram(current.readFailingSets().withoutRequests());
+            renamed.retainDiagram(
+                    baseline.readFailingSets().withoutRequests(),
+                    (labels, formerLabels) -> labels.stream()
+                            .filter(label -> formerLabels.stream()
+                                    .anyMatch(former -> former.findingId().equals(candidates.get(label.findingId()))))
+                            .toList());
+            renamed.build()
+                    .countSets((label, size, count) ->
+                            formerIdsById.put(label.findingId(), candidates.get(label.findingId())));
         }
         return formerIdsById;
     }

@@ -17,13 +17,14 @@ import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.CallSite;
-import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** Accumulates a campaign's failing sets into a {@link ServiceMap}. */
 public final class ServiceMapBuilder {
     private static final class Tally {
         final Set<String> callees = new TreeSet<>();
         final Set<String> findingIds = new HashSet<>();
+        final Set<String> removedFindingIds = new HashSet<>();
         final Set<String> originFindingIds = new HashSet<>();
 
         @Nullable
@@ -34,10 +35,11 @@ public final class ServiceMapBuilder {
         long failingSetCount;
     }
 
+    private record CountKey(String findingId, int size) {}
+
     private final CallGraph graph;
     private final Map<String, Tally> talliesByService = new TreeMap<>();
     private final Map<Fault, Optional<String>> servicesByFault = new HashMap<>();
-    private final Map<String, Set<String>> commonServicesByFindingId = new HashMap<>();
     private long failingSetCount;
     /** Below this size every minimal failing set is attributed to its services and hides no other set. */
     private int uncertainSize = Integer.MAX_VALUE;
@@ -61,27 +63,46 @@ public final class ServiceMapBuilder {
         }
     }
 
-    public void addFailingSet(FailingSet set) {
-        failingSetCount++;
-        int size = set.faults().size();
-        Set<String> services = new HashSet<>();
-        for (Fault fault : set.faults().faults()) {
-            Optional<String> service = servicesByFault.computeIfAbsent(fault, graph::findService);
-            service.ifPresent(services::add);
-            uncertainSize = service.isPresent() ? uncertainSize : Math.min(uncertainSize, size);
-        }
-        // A request that fails without faults has no other minimal set, whatever its services tolerate.
-        uncertainSize = size == 0 ? 0 : uncertainSize;
-        for (String service : services) {
-            Tally tally = getTally(service);
-            tally.isInScope = true;
-            tally.smallestSetSize = Math.min(tally.smallestSetSize, size);
-            tally.failingSetCount++;
-            tally.findingIds.add(set.findingId());
-        }
-        commonServicesByFindingId
-                .computeIfAbsent(set.findingId(), id -> services)
-                .retainAll(services);
+    /** Adds the campaign's sets. Those with a fault at a service are counted as all sets less those without one. */
+    public void addFailingSets(FailingSetDiagram allSets) {
+        FailingSetDiagram sets = allSets.withoutRequests();
+        failingSetCount = sets.countSets();
+        sets.getFaults().forEach(fault -> servicesByFault.put(fault, graph.findService(fault)));
+        Map<CountKey, Long> counts = countSetsWithout(sets, service -> false);
+        Map<CountKey, Long> attributedCounts = countSetsWithout(sets, Optional::isEmpty);
+        counts.forEach((key, count) -> {
+            // A request that fails without faults has no other minimal set, whatever its services tolerate.
+            if (key.size() == 0 || !count.equals(attributedCounts.get(key))) {
+                uncertainSize = Math.min(uncertainSize, key.size());
+            }
+        });
+        servicesByFault.values().stream()
+                .flatMap(Optional::stream)
+                .distinct()
+                .forEach(service ->
+                        tallySets(getTally(service), counts, countSetsWithout(sets, Optional.of(service)::equals)));
+    }
+
+    private Map<CountKey, Long> countSetsWithout(FailingSetDiagram sets, Predicate<Optional<String>> isExcluded) {
+        Map<CountKey, Long> counts = new HashMap<>();
+        sets.countSetsWithout(
+                fault -> isExcluded.test(servicesByFault.get(fault)),
+                (label, size, count) -> counts.merge(new CountKey(label.findingId(), size), count, Long::sum));
+        return counts;
+    }
+
+    private static void tallySets(Tally tally, Map<CountKey, Long> counts, Map<CountKey, Long> countsElsewhere) {
+        tally.isInScope = true;
+        counts.forEach((key, count) -> {
+            long countAtService = count - countsElsewhere.getOrDefault(key, 0L);
+            if (countAtService > 0) {
+                tally.smallestSetSize = Math.min(tally.smallestSetSize, key.size());
+                tally.failingSetCount += countAtService;
+                tally.findingIds.add(key.findingId());
+            }
+        });
+        tally.removedFindingIds.addAll(tally.findingIds);
+        countsElsewhere.keySet().forEach(key -> tally.removedFindingIds.remove(key.findingId()));
     }
 
     /** Records that the cause of a finding lies in the code of {@code service}. */
@@ -109,11 +130,7 @@ public final class ServiceMapBuilder {
                 tally.failingSetCount > 0 ? tally.smallestSetSize : null,
                 tally.failingSetCount,
                 selectIds(findings, finding -> tally.findingIds.contains(finding.id())),
-                selectIds(
-                        findings,
-                        finding -> commonServicesByFindingId
-                                .getOrDefault(finding.id(), Set.of())
-                                .contains(name)),
+                selectIds(findings, finding -> tally.removedFindingIds.contains(finding.id())),
                 selectIds(findings, finding -> tally.originFindingIds.contains(finding.id())));
     }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
-import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /**
  * Reads a campaign's output directory. Every method throws {@link InputException} for a missing, damaged or newer
@@ -17,14 +17,16 @@ public final class CampaignDirectory {
     static final String MANIFEST_FILE = "campaign.json";
     static final String RESULT_FILE = "result.json";
     static final String EXPERIMENTS_FILE = "experiments.jsonl";
-    static final String FAILING_SETS_FILE = "failing-sets.jsonl";
+    static final String SET_DIAGRAM_FILE = "failing-sets.bin";
+    static final String SET_LIST_FILE = "failing-sets.jsonl";
     static final String LINEAGE_FILE = "lineage.bin";
-    static final List<String> VERIFIED_FILES =
-            List.of(MANIFEST_FILE, EXPERIMENTS_FILE, FAILING_SETS_FILE, LINEAGE_FILE);
+    static final List<String> VERIFIED_FILES = List.of(MANIFEST_FILE, EXPERIMENTS_FILE, SET_DIAGRAM_FILE, LINEAGE_FILE);
 
     private final Path path;
     /** The file is written once, and can hold megabytes. */
     private volatile @Nullable CampaignManifest manifest;
+
+    private volatile @Nullable FailingSetDiagram failingSets;
 
     private CampaignDirectory(Path path) {
         this.path = path;
@@ -90,9 +92,32 @@ public final class CampaignDirectory {
         VersionedJson.readLines(resolveVerifiedFile(EXPERIMENTS_FILE), ExperimentRecord.class, consumer);
     }
 
-    /** Streams the minimal failing sets of all seeds and requests, in the order of their printed lines. */
-    public void forEachFailingSet(Consumer<FailingSet> consumer) {
-        FailingSetFile.read(resolveVerifiedFile(FAILING_SETS_FILE), consumer);
+    /** Returns the minimal failing sets of all seeds and requests. The file is read once. */
+    public FailingSetDiagram readFailingSets() {
+        FailingSetDiagram current = failingSets;
+        if (current == null) {
+            checkHasResult();
+            current = hasSetDiagram()
+                    ? SetDiagramFile.read(resolveVerifiedFile(SET_DIAGRAM_FILE))
+                    : SetListFile.read(resolveVerifiedFile(SET_LIST_FILE));
+            failingSets = current;
+        }
+        return current;
+    }
+
+    /** Writes {@code failing-sets.jsonl}, however large it is, and returns its path. */
+    public Path writeSetList() {
+        FailingSetDiagram sets = readFailingSets();
+        Path file = path.resolve(SET_LIST_FILE);
+        if (hasSetDiagram()) {
+            SetListFile.write(file, sets);
+        }
+        return file;
+    }
+
+    /** Releases before 0.3.0 stored only the list. */
+    private boolean hasSetDiagram() {
+        return ChecksumFile.containsFile(path, SET_DIAGRAM_FILE);
     }
 
     /** Returns the lineage deltas, in the order in which workers merged them. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 import org.ldfi.files.DirectoryLock;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
-import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** Exclusive write access to a campaign's output directory, until it is closed or the process ends. */
 public final class CampaignDirectoryWriter implements AutoCloseable {
@@ -68,23 +69,29 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     /**
      * Writes the files of a campaign that has ended. A crash leaves either all of them or no {@code result.json}.
      *
-     * @param result is called after the streams have been consumed, so it can report their sizes
+     * @param result is called after {@code experiments} has been consumed, so it can report their number
      */
     public void writeResult(
             Stream<ExperimentRecord> experiments,
-            Stream<FailingSet> failingSets,
+            FailingSetDiagram failingSets,
             List<ByteString> lineageDeltas,
             Supplier<CampaignResult> result) {
         Path resultFile = path.resolve(CampaignDirectory.RESULT_FILE);
         try {
             Files.deleteIfExists(resultFile);
+            Files.deleteIfExists(path.resolve(CampaignDirectory.SET_LIST_FILE));
         } catch (IOException e) {
             throw new InputException(resultFile + ": cannot replace the file: " + e, e);
         }
         VersionedJson.writeLines(path.resolve(CampaignDirectory.EXPERIMENTS_FILE), experiments);
-        FailingSetFile.write(path.resolve(CampaignDirectory.FAILING_SETS_FILE), failingSets);
+        SetDiagramFile.write(path.resolve(CampaignDirectory.SET_DIAGRAM_FILE), failingSets);
+        List<String> verifiedNames = new ArrayList<>(CampaignDirectory.VERIFIED_FILES);
+        if (SetListFile.isSmall(failingSets)) {
+            SetListFile.write(path.resolve(CampaignDirectory.SET_LIST_FILE), failingSets);
+            verifiedNames.add(CampaignDirectory.SET_LIST_FILE);
+        }
         LineageFile.write(path.resolve(CampaignDirectory.LINEAGE_FILE), lineageDeltas);
-        ChecksumFile.writeChecksums(path, CampaignDirectory.VERIFIED_FILES);
+        ChecksumFile.writeChecksums(path, verifiedNames);
         VersionedJson.writeDocument(resultFile, result.get());
     }
 

@@ -26,11 +26,19 @@ record ChecksumFile(Map<String, String> crc32c) {
         VersionedJson.writeDocument(directory.resolve(FILE_NAME), new ChecksumFile(checksums));
     }
 
+    static boolean containsFile(Path directory, String name) {
+        return readChecksums(directory).containsKey(name);
+    }
+
+    private static Map<String, String> readChecksums(Path directory) {
+        return VersionedJson.readDocument(directory.resolve(FILE_NAME), ChecksumFile.class)
+                .crc32c();
+    }
+
     /** Throws an {@link InputException} if file {@code name} has changed since {@link #writeChecksums}. */
     static void verifyFile(Path directory, String name) {
-        ChecksumFile stored = VersionedJson.readDocument(directory.resolve(FILE_NAME), ChecksumFile.class);
         Path file = directory.resolve(name);
-        if (!computeChecksum(file).equals(stored.crc32c().get(name))) {
+        if (!computeChecksum(file).equals(readChecksums(directory).get(name))) {
             throw new InputException(file + ": the file is damaged: its checksum differs from that in " + FILE_NAME
                     + "; restore it, or delete " + CampaignDirectory.RESULT_FILE
                     + " and repeat the 'ldfi run' command");

@@ -78,9 +78,13 @@ public final class VersionedJson {
     }
 
     static void checkVersion(Path file, int version) {
-        if (version != FORMAT_VERSION) {
+        checkVersion(file, version, FORMAT_VERSION);
+    }
+
+    static void checkVersion(Path file, int version, int expectedVersion) {
+        if (version != expectedVersion) {
             throw new InputException(
-                    file + ": unsupported format_version " + version + "; this release reads " + FORMAT_VERSION);
+                    file + ": unsupported format_version " + version + "; this release reads " + expectedVersion);
         }
     }
 

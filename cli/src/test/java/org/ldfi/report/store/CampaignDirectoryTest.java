@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.model.Cause;
+import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
@@ -24,6 +26,7 @@ import org.ldfi.model.Request;
 import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.diagram.DiagramBuilder;
 
 class CampaignDirectoryTest {
     private static final Request REQUEST = new Request(Map.of("deviceType", "tv \"é\"\n"));
@@ -74,8 +77,9 @@ class CampaignDirectoryTest {
     private static final List<ExperimentRecord> EXPERIMENTS = List.of(
             new ExperimentRecord(1, Request.EMPTY, FaultSet.EMPTY, Outcome.PASS, "", Purpose.CANDIDATE, 1, "00", 0),
             new ExperimentRecord(-1, REQUEST, FAULTS, Outcome.VIOLATION, "error", Purpose.AUDIT, 2, "01", 0));
-    private static final List<FailingSet> FAILING_SETS = Stream.of(1L, 2L, 1L, 3L)
-            .map(bits -> new FailingSet(1, BitSet.valueOf(new long[] {bits}), FAULTS, FINDING.id(), bits > 1))
+    private static final List<FailingSet> FAILING_SETS = Stream.of(1L, 2L, 3L, 4L)
+            .map(seed ->
+                    new FailingSet(seed, BitSet.valueOf(new long[] {1 + seed % 3}), FAULTS, FINDING.id(), seed > 1))
             .toList();
     private static final List<ByteString> DELTAS = List.of(ByteString.copyFromUtf8("delta"), ByteString.EMPTY);
 
@@ -88,13 +92,32 @@ class CampaignDirectoryTest {
 
         List<ExperimentRecord> experiments = new ArrayList<>();
         directory.forEachExperiment(experiments::add);
-        List<FailingSet> failingSets = new ArrayList<>();
-        directory.forEachFailingSet(failingSets::add);
         assertThat(directory.readManifest()).isEqualTo(createManifest("identity", "first"));
         assertThat(directory.readResult()).isEqualTo(RESULT);
         assertThat(experiments).isEqualTo(EXPERIMENTS);
-        assertThat(failingSets).isEqualTo(FAILING_SETS);
+        assertThat(directory.readFailingSets().streamSets()).isEqualTo(FAILING_SETS);
+        assertThat(SetListFile.read(path.resolve("failing-sets.jsonl")).streamSets())
+                .isEqualTo(FAILING_SETS);
         assertThat(directory.readLineageDeltas()).isEqualTo(DELTAS);
+    }
+
+    @Test
+    void manyFailingSetsAreListedOnlyOnRequest() throws IOException {
+        writeCampaign();
+        List<Fault> crashes = IntStream.range(0, 460)
+                .mapToObj(index -> Fault.parse("crash:a." + index))
+                .toList();
+        DiagramBuilder sets = new DiagramBuilder();
+        sets.addProduct(1, BitSet.valueOf(new long[] {1}), List.of(crashes, crashes), FINDING.cause());
+
+        try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(path, createManifest("identity", "first"))) {
+            writer.writeResult(EXPERIMENTS.stream(), sets.build(), DELTAS, () -> RESULT);
+        }
+
+        assertThat(path.resolve("failing-sets.jsonl")).doesNotExist();
+        assertThat(Files.size(path.resolve("failing-sets.bin"))).isLessThan(10_000);
+        assertThat(Files.readAllLines(CampaignDirectory.open(path).writeSetList()))
+                .hasSize(1 + 460 * 459 / 2);
     }
 
     @Test
@@ -173,7 +196,9 @@ class CampaignDirectoryTest {
 
     private CampaignDirectory writeCampaign() {
         try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(path, createManifest("identity", "first"))) {
-            writer.writeResult(EXPERIMENTS.stream(), FAILING_SETS.stream(), DELTAS, () -> RESULT);
+            DiagramBuilder sets = new DiagramBuilder();
+            FAILING_SETS.forEach(set -> sets.addSet(set.toLabel(), set.faults()));
+            writer.writeResult(EXPERIMENTS.stream(), sets.build(), DELTAS, () -> RESULT);
             return writer.getDirectory();
         }
     }

@@ -213,7 +213,7 @@ class EmbeddedClusterTest {
 
     private static void assertExpectedSets(CampaignClient client, long id) throws IOException {
         List<String> lines = new ArrayList<>();
-        client.exportFailingSets(id, set -> {
+        client.exportFailingSets(id).streamSets().forEach(set -> {
             if (set.requests().get(0)) {
                 lines.add(set.faults().toString());
             }

@@ -189,7 +189,7 @@ class LogUpgradeTest {
             List<CountedExperiment> counted = new ArrayList<>();
             client.exportExperiments(id, counted::add);
             List<String> failingSets = new ArrayList<>();
-            client.exportFailingSets(id, set -> {
+            client.exportFailingSets(id).streamSets().forEach(set -> {
                 if (set.requests().get(0)) {
                     failingSets.add(set.faults().toString());
                 }

@@ -100,7 +100,7 @@ final class SearchViews {
                                 SolverCodec.encodeCountedExperiment(experiment).toByteString());
             case EXPORT_SECTION_LINEAGE_DELTAS -> search.getDeltas(offset, search.getLineageVersion()).stream();
             case EXPORT_SECTION_FAILING_SETS ->
-                FailingSetCodec.encodeItems(search.streamFailingSets()).skip(offset);
+                FailingSetCodec.encodeItems(search.getFailingSets()).skip(offset);
             case EXPORT_SECTION_FINDINGS -> streamFindings(search).skip(offset);
             case EXPORT_SECTION_PROGRESS -> progress.stream().skip(offset).map(ProgressSample::toByteString);
             case EXPORT_SECTION_REQUEST_CLASSES ->

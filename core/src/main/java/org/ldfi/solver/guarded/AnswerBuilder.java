@@ -5,14 +5,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.ldfi.model.Fault;
+import org.ldfi.solver.diagram.DiagramBuilder;
+import org.ldfi.solver.diagram.DiagramCodec;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.ProposedRun;
 
 /** Builds a job's answer, in which each fault id is stored once. */
 final class AnswerBuilder {
     final JobAnswer.Builder message = JobAnswer.newBuilder();
+    final DiagramBuilder failingSets = new DiagramBuilder();
 
     private final Map<Fault, Integer> faultIndexes = new HashMap<>();
+
+    JobAnswer build() {
+        long setCount = failingSets.countSets();
+        if (setCount > 0) {
+            message.setFailingSets(DiagramCodec.encodeDiagram(failingSets.build()));
+        }
+        return message.setFailingSetCount(setCount + message.getIncompleteSetsCount())
+                .build();
+    }
 
     List<Integer> encodeFaults(Workspace workspace, IntList faults) {
         return faults.intStream()

@@ -13,16 +13,14 @@ import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.DerivedTrace;
 import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.model.Cause;
+import org.ldfi.model.FaultSet;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.guarded.bounds.Bound;
-import org.ldfi.solver.guarded.proto.FailingGroup;
 import org.ldfi.solver.guarded.proto.Job;
 
 /** Finds the minimal failing sets of one size. The list is complete once no set of that size reaches a hypothesis. */
 final class FailureGoal implements Goal {
     private record CausedSet(Cause cause, IntList faults) {}
-
-    private record GroupKey(Cause cause, BitSet classes) {}
 
     private final Workspace workspace;
     private final int size;
@@ -82,33 +80,27 @@ final class FailureGoal implements Goal {
     }
 
     void addDerivedSets(AnswerBuilder answer) {
-        Map<GroupKey, FailingGroup.Builder> groups = new HashMap<>();
-        classesBySet.forEach((set, classes) -> {
-            FailingGroup.Builder group = groups.computeIfAbsent(
-                    new GroupKey(set.cause(), classes),
-                    absent -> addGroup(workspace.listRequests(classes), answer)
-                            .setService(set.cause().service())
-                            .setSubject(set.cause().subject())
-                            .setMechanism(set.cause().mechanism()));
-            group.setSetCount(group.getSetCount() + 1).addAllFaults(answer.encodeFaults(workspace, set.faults()));
-        });
+        Map<BitSet, BitSet> requestsByClasses = new HashMap<>();
+        classesBySet.forEach((set, classes) -> answer.failingSets.addSet(
+                workspace.domain.seed(),
+                requestsByClasses.computeIfAbsent(classes, workspace::listRequests),
+                new FaultSet(set.faults()
+                        .intStream()
+                        .mapToObj(workspace.sites::toFault)
+                        .toList()),
+                set.cause()));
     }
 
     private void addIncompleteRuns(IncompleteRuns.Key key, List<IncompleteRuns.Coverage> runs, AnswerBuilder answer) {
         IntList faults = new IntArrayList(key.faults());
         workspace.scenario.replaceInjected(faults);
         if (isMinimal(key.classIndex())) {
-            runs.forEach(coverage -> addGroup(coverage.requests(), answer)
-                    .setIncompleteRequestIndex(coverage.run().getRequestIndex())
-                    .setSetCount(1)
+            runs.forEach(coverage -> answer.message
+                    .addIncompleteSetsBuilder()
+                    .setSeed(workspace.domain.seed())
+                    .setRequests(SolverCodec.encodeBitSet(coverage.requests()))
+                    .setRequestIndex(coverage.run().getRequestIndex())
                     .addAllFaults(answer.encodeFaults(workspace, faults)));
         }
-    }
-
-    private FailingGroup.Builder addGroup(BitSet requests, AnswerBuilder answer) {
-        return answer.message
-                .addFailingGroupsBuilder()
-                .setSeed(workspace.domain.seed())
-                .setRequests(SolverCodec.encodeBitSet(requests));
     }
 }

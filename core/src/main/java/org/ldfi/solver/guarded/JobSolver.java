@@ -45,7 +45,7 @@ final class JobSolver {
         } catch (ContractViolationException exception) {
             answer.message.setContractViolation(String.valueOf(exception.getMessage()));
         }
-        return answer.message.build();
+        return answer.build();
     }
 
     private void solveDomain(Workspace workspace, int domainCount) {

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.solver.ProofProgress;
 import org.ldfi.solver.StrategyContext;
-import org.ldfi.solver.guarded.proto.FailingGroup;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.Part;
@@ -110,11 +109,9 @@ final class JobTree {
     void acceptAnswer(long jobId, JobAnswer answer) {
         Job job = openJobs.remove(jobId);
         workCount += answer.getWorkCount();
-        if (answer.getFailingGroupsCount() > 0) {
+        if (answer.getFailingSetCount() > 0) {
             answers.add(answer);
-            setCount += answer.getFailingGroupsList().stream()
-                    .mapToLong(FailingGroup::getSetCount)
-                    .sum();
+            setCount += answer.getFailingSetCount();
         }
 
         // Subproblems can overlap, so their shares are scaled down until they add up to at most that of the job.

@@ -308,8 +308,9 @@ final class PromiseChecker {
         }
         SimulatedTarget target = cluster.getTarget(summary.getTargetName());
         int size = summary.getCompleteUpTo();
-        List<FailingSet> sets = readSection(campaign, ExportSection.EXPORT_SECTION_FAILING_SETS).stream()
-                .flatMap(item -> FailingSetCodec.decodeItem(item).stream())
+        List<FailingSet> sets = FailingSetCodec.decodeItems(
+                        readSection(campaign, ExportSection.EXPORT_SECTION_FAILING_SETS))
+                .streamSets()
                 .toList();
         for (int index = 0; index < target.requests.size(); index++) {
             int requestIndex = index;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +30,7 @@ import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.Task;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
@@ -78,7 +81,7 @@ class JobBatchTest {
 
     private static final class RecordingContext implements StrategyContext {
         final List<ByteString> jobs = new ArrayList<>();
-        final List<FaultSet> setsOfFirstRequest = new ArrayList<>();
+        final Set<FaultSet> setsOfFirstRequest = new HashSet<>();
         final SearchWorker worker;
         private final Search search;
 
@@ -109,6 +112,11 @@ class JobBatchTest {
             if (requests.get(0)) {
                 setsOfFirstRequest.add(faults);
             }
+        }
+
+        @Override
+        public void reportFailingSets(FailingSetDiagram sets, int round) {
+            sets.streamSets().filter(set -> set.requests().get(0)).forEach(set -> setsOfFirstRequest.add(set.faults()));
         }
 
         @Override

@@ -1,0 +1,226 @@
+package org.ldfi.solver.diagram;
+
+import static org.ldfi.solver.diagram.NodeTable.EMPTY;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.ldfi.model.CodePointOrder;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Interner;
+import org.ldfi.solver.FailingSet;
+
+/**
+ * An immutable collection of minimal failing sets with their {@linkplain SetLabel labels}. Only {@link #streamSets} takes
+ * time in proportion to their number. journal/factored-answer.md has the alternatives.
+ */
+public final class FailingSetDiagram {
+    public static final FailingSetDiagram NO_SETS = new DiagramBuilder().build();
+
+    /** Receives the number of sets of one size that have {@code label}. It may get several counts for them, to be added. */
+    public interface CountConsumer {
+        void acceptCount(SetLabel label, int size, long count);
+    }
+
+    /** Holds only the nodes that {@link #root} reaches. From the root down, faults are in the order of their ids. */
+    final NodeTable nodes;
+
+    final int root;
+    private final List<Fault> faults;
+
+    FailingSetDiagram(List<Fault> faults, NodeTable nodes, int root) {
+        this.faults = List.copyOf(faults);
+        this.nodes = nodes;
+        this.root = root;
+    }
+
+    static FailingSetDiagram copyDiagram(
+            List<Fault> faults, NodeTable source, int root, UnaryOperator<List<SetLabel>> labelMapping) {
+        Interner<Fault> usedFaults = new Interner<>();
+        NodeTable nodes = new NodeTable();
+        int copy = new NodeCopier(source, nodes, index -> usedFaults.internValue(faults.get(index)), labelMapping)
+                .copyNodes(root);
+        return new FailingSetDiagram(usedFaults.getValues(), nodes, copy);
+    }
+
+    /** Returns the faults that are in some set, in no particular order. */
+    public List<Fault> getFaults() {
+        return faults;
+    }
+
+    /** Returns the number of sets, each counted once for each seed and finding that it has. */
+    public long countSets() {
+        return nodes.countSets(root);
+    }
+
+    public int getNodeCount() {
+        return nodes.getNodeCount();
+    }
+
+    /** Returns the sets with the labels that {@code filter} accepts. */
+    public FailingSetDiagram filterLabels(Predicate<SetLabel> filter) {
+        return mapLabels(label -> filter.test(label) ? label : label.withRequests(new BitSet()));
+    }
+
+    /** Returns the sets as if each had run for request 0 alone. That diagram is far smaller if there are many requests. */
+    public FailingSetDiagram withoutRequests() {
+        BitSet firstRequest = BitSet.valueOf(new long[] {1});
+        return mapLabels(label -> new SetLabel(label.seed(), firstRequest, label.findingId(), false));
+    }
+
+    /** Returns the sets with each label replaced. A label without requests is dropped. */
+    private FailingSetDiagram mapLabels(UnaryOperator<SetLabel> mapping) {
+        return copyDiagram(
+                faults, nodes, root, labels -> labels.stream().map(mapping).toList());
+    }
+
+    /** Counts the sets by label and size, smallest first. */
+    public void countSets(CountConsumer consumer) {
+        countSetsWithout(fault -> false, consumer);
+    }
+
+    /** Counts the sets in which {@code isExcluded} accepts no fault, by label and size, smallest first. */
+    public void countSetsWithout(Predicate<Fault> isExcluded, CountConsumer consumer) {
+        boolean[] isExcludedByIndex = new boolean[faults.size()];
+        for (int index = 0; index < faults.size(); index++) {
+            isExcludedByIndex[index] = isExcluded.test(faults.get(index));
+        }
+        // For each reference, the number of paths to it from the root that have `size` faults, and that have one more.
+        int offset = nodes.getLeafCount();
+        long[] counts = new long[offset + nodes.getNodeCount()];
+        long[] nextCounts = new long[counts.length];
+        counts[root + offset] = 1;
+        boolean hasPaths = true;
+        for (int size = 0; hasPaths; size++) {
+            hasPaths = false;
+            for (int node = nodes.getNodeCount() - 1; node >= 0; node--) {
+                long count = counts[node + offset];
+                if (count > 0) {
+                    counts[nodes.getLow(node) + offset] += count;
+                    nextCounts[nodes.getHigh(node) + offset] +=
+                            isExcludedByIndex[nodes.getFaultIndex(node)] ? 0 : count;
+                    hasPaths = true;
+                }
+            }
+            for (int leaf = EMPTY; leaf >= -offset; leaf--) {
+                for (SetLabel label : counts[leaf + offset] > 0 ? nodes.getLabels(leaf) : List.<SetLabel>of()) {
+                    consumer.acceptCount(label, size, counts[leaf + offset]);
+                }
+            }
+            long[] reused = counts;
+            Arrays.fill(reused, 0);
+            counts = nextCounts;
+            nextCounts = reused;
+        }
+    }
+
+    /**
+     * Visits, for each label, at least its {@code limit} smallest sets in the order of {@link FaultSet}. It visits at most
+     * that many for each leaf and size.
+     */
+    public void visitSmallestSets(int limit, Consumer<FailingSet> consumer) {
+        new Traversal(fault -> true, limit, consumer).visitChain(root);
+    }
+
+    /** Returns some set that has {@code fault}, or nothing if it is not among {@link #getFaults}. */
+    public Optional<FailingSet> findSetWith(Fault fault) {
+        int faultIndex = faults.indexOf(fault);
+        int node = 0;
+        while (node < nodes.getNodeCount() && nodes.getFaultIndex(node) != faultIndex) {
+            node++;
+        }
+        if (node == nodes.getNodeCount()) {
+            return Optional.empty();
+        }
+        List<Fault> members = new ArrayList<>();
+        int leaf = node;
+        for (; !NodeTable.isLeaf(leaf); leaf = nodes.getHigh(leaf)) {
+            members.add(faults.get(nodes.getFaultIndex(leaf)));
+        }
+        // Parents follow their children, and the root reaches every node, so one pass leads up to it.
+        for (int parent = node + 1; parent < nodes.getNodeCount(); parent++) {
+            if (nodes.getHigh(parent) == node) {
+                members.add(faults.get(nodes.getFaultIndex(parent)));
+            }
+            node = nodes.getHigh(parent) == node || nodes.getLow(parent) == node ? parent : node;
+        }
+        return Optional.of(nodes.getLabels(leaf).get(0).toFailingSet(new FaultSet(members)));
+    }
+
+    /** Returns the sets that are subsets of {@code superset}, in the order of their printed lines. */
+    public List<FailingSet> findSubsets(FaultSet superset) {
+        List<FailingSet> subsets = new ArrayList<>();
+        new Traversal(superset::contains, Traversal.UNLIMITED, subsets::add).visitChain(root);
+        return subsets;
+    }
+
+    /** Streams every set once for each of its labels, in the order of their printed lines. It buffers nothing for {@code forEach}. */
+    public Stream<FailingSet> streamSets() {
+        Stream<FailingSet> sets = Stream.of(root)
+                .mapMulti((start, sink) -> new Traversal(fault -> true, Traversal.UNLIMITED, sink).visitChain(start));
+        // If one id is a prefix of another, the space after it takes part in the comparison of two lines.
+        return faults.stream().allMatch(fault -> fault.subject().chars().allMatch(code -> code > ' '))
+                ? sets
+                : sets.sorted(Comparator.comparing(set -> set.faults().toString(), CodePointOrder::compare));
+    }
+
+    /** Visits sets in lexicographic order, and enters each node at most {@code limit} times with each number of faults. */
+    private final class Traversal {
+        static final int UNLIMITED = Integer.MAX_VALUE;
+
+        private final Predicate<Fault> isAllowed;
+        private final int limit;
+        private final Consumer<FailingSet> consumer;
+        private final List<Fault> path = new ArrayList<>();
+        private final List<int[]> visitCountsBySize = new ArrayList<>();
+
+        Traversal(Predicate<Fault> isAllowed, int limit, Consumer<FailingSet> consumer) {
+            this.isAllowed = isAllowed;
+            this.limit = limit;
+            this.consumer = consumer;
+        }
+
+        void visitChain(int start) {
+            IntArrayList chain = new IntArrayList();
+            int end = start;
+            while (countVisit(end)) {
+                if (NodeTable.isLeaf(end)) {
+                    for (SetLabel label : nodes.getLabels(end)) {
+                        consumer.accept(label.toFailingSet(new FaultSet(path)));
+                    }
+                    break;
+                }
+                chain.add(end);
+                end = nodes.getLow(end);
+            }
+            for (int index = 0; index < chain.size(); index++) {
+                Fault fault = faults.get(nodes.getFaultIndex(chain.getInt(index)));
+                if (isAllowed.test(fault)) {
+                    path.add(fault);
+                    visitChain(nodes.getHigh(chain.getInt(index)));
+                    path.remove(path.size() - 1);
+                }
+            }
+        }
+
+        /** Counts a visit of {@code reference}, and returns whether it is within the limit. */
+        private boolean countVisit(int reference) {
+            if (limit == UNLIMITED) {
+                return true;
+            }
+            if (visitCountsBySize.size() == path.size()) {
+                visitCountsBySize.add(new int[nodes.getLeafCount() + nodes.getNodeCount()]);
+            }
+            return visitCountsBySize.get(path.size())[reference + nodes.getLeafCount()]++ < limit;
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package org.ldfi.solver.diagram;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.ldfi.model.Interner;
+
+/**
+ * The nodes and leaves of multi-terminal zero-suppressed decision diagrams, each stored once.
+ *
+ * <p>A <em>reference</em> is the index of a node, or the complement of the index of a leaf. A leaf stands for the empty
+ * fault set with its labels. A node stands for the sets of its low child, and those of its high child with the node's
+ * fault added. A node's index is larger than those of its children. The nodes that low children link form a
+ * <em>chain</em>, which can hold every fault, so algorithms loop over chains and recurse only into high children.
+ */
+final class NodeTable {
+    /** The leaf without labels, which stands for no set. */
+    static final int EMPTY = ~0;
+
+    private static final int INITIAL_SLOT_COUNT = 16;
+
+    private final IntArrayList faultIndexes = new IntArrayList();
+    private final IntArrayList highChildren = new IntArrayList();
+    private final IntArrayList lowChildren = new IntArrayList();
+    private final LongArrayList setCounts = new LongArrayList();
+    private final Interner<List<SetLabel>> leaves = new Interner<>();
+    /** An open-addressing table of node indexes plus one, at most half full. */
+    private int[] slots = new int[INITIAL_SLOT_COUNT];
+
+    NodeTable() {
+        leaves.internValue(List.of());
+    }
+
+    static boolean isLeaf(int reference) {
+        return reference < 0;
+    }
+
+    int internLeaf(List<SetLabel> labels) {
+        return ~leaves.internValue(SetLabel.normalizeLabels(labels));
+    }
+
+    int internNode(int faultIndex, int high, int low) {
+        if (high == EMPTY) {
+            return low;
+        }
+        int slot = findSlot(faultIndex, high, low);
+        if (slots[slot] != 0) {
+            return slots[slot] - 1;
+        }
+        faultIndexes.add(faultIndex);
+        highChildren.add(high);
+        lowChildren.add(low);
+        setCounts.add(countSets(high) + countSets(low));
+        slots[slot] = getNodeCount();
+        if (2 * getNodeCount() > slots.length) {
+            slots = new int[2 * slots.length];
+            for (int node = 0; node < getNodeCount(); node++) {
+                slots[findSlot(getFaultIndex(node), getHigh(node), getLow(node))] = node + 1;
+            }
+        }
+        return getNodeCount() - 1;
+    }
+
+    private int findSlot(int faultIndex, int high, int low) {
+        int mask = slots.length - 1;
+        int slot = HashCommon.mix(HashCommon.mix(HashCommon.mix(faultIndex) + high) + low) & mask;
+        while (slots[slot] != 0) {
+            int node = slots[slot] - 1;
+            if (getLow(node) == low && getHigh(node) == high && getFaultIndex(node) == faultIndex) {
+                break;
+            }
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    int getNodeCount() {
+        return faultIndexes.size();
+    }
+
+    int getLeafCount() {
+        return leaves.size();
+    }
+
+    int getFaultIndex(int node) {
+        return faultIndexes.getInt(node);
+    }
+
+    int getHigh(int node) {
+        return highChildren.getInt(node);
+    }
+
+    int getLow(int node) {
+        return lowChildren.getInt(node);
+    }
+
+    List<SetLabel> getLabels(int leaf) {
+        return leaves.getValue(~leaf);
+    }
+
+    /** Returns the number of sets of {@code reference}, each counted once for each of its labels. */
+    long countSets(int reference) {
+        return isLeaf(reference) ? getLabels(reference).size() : setCounts.getLong(reference);
+    }
+}
