@@ -10,6 +10,9 @@ final class DeltaEnvelope {
     private static final List<SearchOptions.Mode> SWITCH_MODES =
             List.of(SearchOptions.Mode.WHOLE_RUN, SearchOptions.Mode.INFERRED, SearchOptions.Mode.GUARDED);
 
+    /** Stands for a script that the worker does not need, so that all workers count versions alike. */
+    static final ByteString OMITTED = ByteString.EMPTY;
+
     private static final ByteString STRATEGY_TAG = ByteString.copyFrom(new byte[] {0});
 
     private DeltaEnvelope() {}

@@ -129,6 +129,11 @@ public final class Search {
         finishStep();
     }
 
+    /** Sets what {@link StrategyContext#getWorkerShare} returns. Like the budget, it is an input of the fold. */
+    public void setWorkerShare(int workerCount) {
+        host.setWorkerShare(workerCount);
+    }
+
     /** Sets or removes the only listener, which at once receives every task that is already open. */
     public void setTaskListener(@Nullable TaskListener listener) {
         tasks.setListener(listener);
@@ -151,6 +156,16 @@ public final class Search {
     /** Returns the deltas that take a worker from {@code fromVersion} to {@code toVersion}. */
     public List<ByteString> getDeltas(int fromVersion, int toVersion) {
         return List.copyOf(host.getDeltas().subList(fromVersion, toVersion));
+    }
+
+    /** Returns the delta {@code index} as every worker gets it, which is empty for the script of one probe. */
+    public ByteString getSharedDelta(int index) {
+        return host.getSharedDelta(index);
+    }
+
+    /** Returns the index of the delta that only the probe {@code experiment} needs, or -1. */
+    public int findScriptIndex(Experiment experiment) {
+        return host.findScriptIndex(experiment);
     }
 
     public Status getStatus() {

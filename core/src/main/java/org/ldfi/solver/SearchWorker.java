@@ -27,6 +27,8 @@ public final class SearchWorker {
     private final SearchOptions options;
     private volatile StrategyWorker strategy;
     private volatile int lineageVersion;
+    /** The version from which {@link #strategy} is in use. */
+    private int strategyVersion;
 
     public SearchWorker(SearchOptions options) {
         this.options = options;
@@ -43,13 +45,27 @@ public final class SearchWorker {
         requireVersion(fromVersion);
         int version = lineageVersion;
         for (ByteString delta : deltas.subList(Math.min(version - fromVersion, deltas.size()), deltas.size())) {
-            DeltaEnvelope.decodeSwitch(delta)
-                    .ifPresentOrElse(
-                            mode -> strategy = Strategies.createWorker(mode, options),
-                            () -> strategy.mergeDelta(DeltaEnvelope.unwrapDelta(delta)));
+            if (!delta.equals(DeltaEnvelope.OMITTED)) {
+                DeltaEnvelope.decodeSwitch(delta)
+                        .ifPresentOrElse(
+                                this::switchStrategy, () -> strategy.mergeDelta(DeltaEnvelope.unwrapDelta(delta)));
+            }
             version++;
             lineageVersion = version;
         }
+    }
+
+    /** Merges the script of {@code task}, which {@link Search#getSharedDelta} omits, unless its strategy is replaced. */
+    public synchronized void mergeScript(Task task, ByteString delta) {
+        requireVersion(task.lineageVersion());
+        if (strategyVersion <= task.lineageVersion()) {
+            strategy.mergeDelta(DeltaEnvelope.unwrapDelta(delta));
+        }
+    }
+
+    private void switchStrategy(SearchOptions.Mode mode) {
+        strategy = Strategies.createWorker(mode, options);
+        strategyVersion = lineageVersion + 1;
     }
 
     /** Runs {@code experiment}, which may stand for a probe, on {@code target}. */

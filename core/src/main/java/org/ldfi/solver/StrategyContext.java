@@ -30,6 +30,14 @@ public interface StrategyContext {
     /** Appends a delta that every worker merges, in order. The lineage version is the number of deltas. */
     void publishDelta(ByteString delta);
 
+    /** Appends a delta that only the probe {@code probeId} needs, so that only the worker that runs it merges it. */
+    default void publishScript(int probeId, ByteString delta) {
+        publishDelta(delta);
+    }
+
+    /** Returns the workers that this search can count on now: all of them, divided by the running campaigns. */
+    int getWorkerShare();
+
     /**
      * Reports a set that is known to be minimal and that failed or is predicted to fail. For each request the first report counts.
      *

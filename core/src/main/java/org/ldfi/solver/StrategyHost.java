@@ -3,7 +3,9 @@ package org.ldfi.solver;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -26,6 +28,10 @@ final class StrategyHost implements StrategyContext {
     private final RunRequests requests;
     private final List<ByteString> deltas = new ArrayList<>();
 
+    private final BitSet scriptIndexes = new BitSet();
+    private final Map<Integer, Integer> scriptIndexesByProbeId = new HashMap<>();
+
+    private int workerShare;
     private SearchOptions.Mode mode;
     private @Nullable Strategy strategy;
     private @Nullable TargetProfile profile;
@@ -45,6 +51,7 @@ final class StrategyHost implements StrategyContext {
         this.conclusions = conclusions;
         this.requests = new RunRequests(experiments, tasks, deltas::size);
         this.mode = options.mode();
+        this.workerShare = options.workerCount();
     }
 
     /** Starts the strategy that {@code factory} creates for the planner's first choice. */
@@ -63,6 +70,18 @@ final class StrategyHost implements StrategyContext {
 
     List<ByteString> getDeltas() {
         return deltas;
+    }
+
+    ByteString getSharedDelta(int index) {
+        return scriptIndexes.get(index) ? DeltaEnvelope.OMITTED : deltas.get(index);
+    }
+
+    int findScriptIndex(Experiment experiment) {
+        return scriptIndexesByProbeId.getOrDefault(experiment.probeId(), -1);
+    }
+
+    void setWorkerShare(int count) {
+        workerShare = count;
     }
 
     /** Passes the result of the open task {@code run} to the strategy, unless it has had one for that experiment. */
@@ -118,6 +137,7 @@ final class StrategyHost implements StrategyContext {
         if (strategy != null || newMode != mode) {
             deltas.add(DeltaEnvelope.encodeSwitch(newMode));
         }
+        scriptIndexesByProbeId.clear();
         mode = newMode;
         strategy = newStrategy;
         newStrategy.start();
@@ -161,6 +181,18 @@ final class StrategyHost implements StrategyContext {
     @Override
     public void publishDelta(ByteString delta) {
         deltas.add(DeltaEnvelope.wrapDelta(delta));
+    }
+
+    @Override
+    public void publishScript(int probeId, ByteString delta) {
+        scriptIndexes.set(deltas.size());
+        scriptIndexesByProbeId.put(probeId, deltas.size());
+        publishDelta(delta);
+    }
+
+    @Override
+    public int getWorkerShare() {
+        return workerShare;
     }
 
     @Override

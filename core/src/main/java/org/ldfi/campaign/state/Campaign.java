@@ -150,6 +150,16 @@ public final class Campaign {
         running = replayHistory();
     }
 
+    /** Tells a running search its share of the workers, so that it speculates only on workers that would be idle. */
+    void shareWorkers(int runningCampaignCount) {
+        int share = Math.max(1, getSearch().getOptions().workerCount() / runningCampaignCount);
+        if (hasCurrentSearch() && share != record.getWorkerShare()) {
+            record.setWorkerShare(share);
+            data.addWorkerShare(share);
+            getSearch().setWorkerShare(share);
+        }
+    }
+
     /** Exports what the results of an entry have added to a running campaign, which costs less once than for each. */
     void finishEntry() {
         data.extendAppendOnlySections(getSearch());
@@ -349,7 +359,7 @@ public final class Campaign {
         countedTaskIds.clear();
         failedAttempts.removeAllTasks();
         CompleteSizes.withdrawSizes(record, -1);
-        record.clearSearchVersion().setInheritedExperimentCount(data.getExperimentCount());
+        record.clearSearchVersion().clearWorkerShare().setInheritedExperimentCount(data.getExperimentCount());
     }
 
     private Running replayHistory() {

@@ -100,6 +100,11 @@ final class CampaignData {
                 NO_TASK_ID);
     }
 
+    void addWorkerShare(int workerCount) {
+        history.addItem(
+                HistoryItem.newBuilder().setWorkerShare(workerCount).build().toByteString(), NO_TASK_ID);
+    }
+
     /** Returns the first result of a task that has one. */
     TaskResultMessage findResult(long taskId) {
         return SolverCodec.parseMessage(HistoryItem.parser(), history.findItem(taskId))
@@ -122,6 +127,8 @@ final class CampaignData {
                 .forEachOrdered(item -> {
                     if (item.hasResult()) {
                         search.applyResult(SolverCodec.decodeResult(item.getResult()));
+                    } else if (item.hasWorkerShare()) {
+                        search.setWorkerShare(item.getWorkerShare());
                     } else {
                         search.setMaxExperiments(toLimit(item.getMaxExperiments()));
                     }

@@ -84,7 +84,10 @@ public final class CampaignStateMachine {
                 enforceRetention();
             }
         }
-        runningCampaignsById.values().forEach(Campaign::finishEntry);
+        for (Campaign campaign : runningCampaignsById.values()) {
+            campaign.shareWorkers(runningCampaignsById.size());
+            campaign.finishEntry();
+        }
         return outcomes;
     }
 

@@ -352,7 +352,8 @@ public final class GuardedStrategy implements Strategy {
         store.addProbedKeys(answer.getProbedKeysList());
         for (ProbePlan plan : answer.getProbesList()) {
             ProbePlan numbered = plan.toBuilder().setProbeId(++probeCount).build();
-            context.publishDelta(
+            context.publishScript(
+                    probeCount,
                     LineageDelta.newBuilder().setProbe(numbered).build().toByteString());
             Request request =
                     options.requests().get(plan.getHandlers(0).getScripts(0).getRequestIndex());

@@ -128,6 +128,11 @@ class JobBatchTest {
         public void cancelJob(long jobId) {}
 
         @Override
+        public int getWorkerShare() {
+            return 1;
+        }
+
+        @Override
         public void publishDelta(ByteString delta) {
             throw new UnsupportedOperationException();
         }
