@@ -33,6 +33,8 @@ final class FailureTracer {
     private TraceNode node;
     private String service = "";
     private String step = ROOT_STEP;
+    /** The id of the first compensation that the path passed by, which releases before 0.3.0 took for the cause. */
+    private @Nullable String compensationId;
 
     FailureTracer(TraceNode root) {
         node = root;
@@ -44,7 +46,7 @@ final class FailureTracer {
         while (cause == null) {
             cause = followResult();
         }
-        return new FailurePath(List.copyOf(path), cause);
+        return new FailurePath(List.copyOf(path), compensationId == null ? cause : cause.withFormerId(compensationId));
     }
 
     /** Returns the innermost failed attempt on the first path that has one, although no failure reached {@code root}. */
@@ -116,6 +118,7 @@ final class FailureTracer {
         TraceNode source = isFailure(result)
                 ? findFailedChild(children)
                 : findFirst(children, child -> child.getResult().equals(result));
+        source = source == null ? null : skipCompensation(source, children);
         boolean isUnanswered =
                 source == null || (source.getKind() instanceof SpanKind.Rpc && !hasFailedHandler(source));
         if (isFailure(result) && isUnanswered && !children.isEmpty()) {
@@ -128,6 +131,33 @@ final class FailureTracer {
             }
         }
         return source != null ? enterChild(source) : createCause(step, "returned " + result);
+    }
+
+    /**
+     * Returns the failure that {@code source} compensated for, or else {@code source}. A step that runs after a failure, and
+     * fails although its own work succeeded, only passes that failure on.
+     */
+    private TraceNode skipCompensation(TraceNode source, List<TraceNode> siblings) {
+        if (source.getStage() == 0
+                || !(source.getKind() instanceof SpanKind.Internal)
+                || !isFailure(source.getResult())) {
+            return source;
+        }
+        TraceNode failure = findFailedChild(siblings.stream()
+                .filter(sibling -> sibling.getStage() < source.getStage())
+                .toList());
+        List<TraceNode> children = failure == null ? List.of() : SpanNames.listChildrenThroughAttempts(source);
+        if (failure == null
+                || findLast(children, child -> child.getResult().equals(Results.OK)) == null
+                || findLast(children, child -> IMPAIRED_RESULTS.contains(child.getResult())) != null
+                || findFailedChild(children) != null) {
+            return source;
+        }
+        if (compensationId == null) {
+            String name = SpanNames.isGeneratedName(source.getName()) ? step : source.getName();
+            compensationId = createCause(name, "returned " + source.getResult()).computeId();
+        }
+        return skipCompensation(failure, siblings);
     }
 
     private @Nullable Cause enterChild(TraceNode child) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param service the service in which the failing result originated, or empty for the client
  * @param subject the step or counter
  * @param mechanism how it failed, such as {@code timeout -> error}
- * @param formerId the id that release 0.1.0 gave this failure, if it differs. Stored baselines and accepted findings may
+ * @param formerId the id that an earlier release gave this failure, if it differs. Stored baselines and accepted findings may
  *     name it
  */
 public record Cause(
@@ -40,6 +40,10 @@ public record Cause(
             return this;
         }
         return new Cause(kind, newService, newSubject, newMechanism, formerId == null ? computeId() : formerId);
+    }
+
+    public Cause withFormerId(String newFormerId) {
+        return new Cause(kind, service, subject, mechanism, newFormerId);
     }
 
     public Cause withKind(Outcome newKind) {

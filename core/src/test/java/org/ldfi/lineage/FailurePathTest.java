@@ -6,6 +6,7 @@ import static org.ldfi.lineage.EvidenceCheckerTest.createSpan;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.ldfi.differential.ExampleFiles;
 import org.ldfi.differential.SearchAssertions;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -76,6 +78,28 @@ class FailurePathTest {
                 .extracting(TraceNode::getName)
                 .containsExactly(
                         "run", "gateway.play", "gateway.play@1", "handler", "billing.charge", "billing.charge@2");
+    }
+
+    @Test
+    void aCompensationThatWorkedIsNotTheCauseButIsItsFormerId() {
+        Emulator emulator = new Emulator(MeshFile.parse("""
+                version: 1
+                entry: {call: saga.run}
+                services:
+                  saga: {endpoints: {run: {steps: [{call: hotel.book, fallback: {call: hotel.cancel, map: {ok: error}}}]}}}
+                  hotel: {endpoints: {book: {steps: [{call: rooms.get}]}, cancel: {}}}
+                  rooms: {endpoints: {get: {}}}
+                """, "saga.yaml"));
+        Function<String, Cause> findCause = faultId -> SearchAssertions.judgeExperiment(
+                        emulator, new Experiment(1, Request.EMPTY, FaultSet.parse(List.of(faultId))))
+                .cause();
+
+        assertThat(findCause.apply("crash:rooms.0"))
+                .isEqualTo(createViolation("hotel", "rooms.get", "no attempt succeeded")
+                        .withFormerId(createViolation("saga", "hotel.cancel", "returned error")
+                                .computeId()));
+        assertThat(findCause.apply("crash:hotel.0"))
+                .isEqualTo(createViolation("saga", "hotel.cancel", "no attempt succeeded"));
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
+import org.ldfi.model.WordLists;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.ResultText;
 import org.ldfi.report.trace.CallSite;
@@ -66,14 +67,9 @@ public final class CauseSentence {
             }
         }
         if (!downNames.isEmpty()) {
-            clauses.add(0, joinWords(downNames) + (downNames.size() == 1 ? " is down" : " are down"));
+            clauses.add(0, WordLists.joinWords(downNames, "and") + (downNames.size() == 1 ? " is down" : " are down"));
         }
-        return clauses.isEmpty() ? "With no fault injected" : "When " + joinWords(clauses);
-    }
-
-    private static String joinWords(List<String> words) {
-        int lastIndex = words.size() - 1;
-        return (lastIndex == 0 ? "" : String.join(", ", words.subList(0, lastIndex)) + " and ") + words.get(lastIndex);
+        return clauses.isEmpty() ? "With no fault injected" : "When " + WordLists.joinWords(clauses, "and");
     }
 
     private static String describeEffect(FindingRecord finding) {

@@ -1,0 +1,21 @@
+package org.ldfi.model;
+
+/**
+ * A request to a real service with its response, as a report shows them. No field holds a value from the environment.
+ *
+ * @param attemptPath the attempt's path, as in fault ids; empty for a step of the client
+ * @param caller the service that sent the request; empty for the client
+ * @param method the HTTP method, or the name of a command of another protocol
+ * @param target the path and query; empty if the protocol has none
+ * @param requestBody the start of the body, as text; kept only for a step of the client
+ * @param result the status, or why there is no response
+ * @param responseBody as {@code requestBody}
+ */
+public record Exchange(
+        String attemptPath,
+        String caller,
+        String method,
+        String target,
+        String requestBody,
+        String result,
+        String responseBody) {}
