@@ -212,6 +212,16 @@ final class FindingTable {
         return findings;
     }
 
+    /** Returns whether a reported set for the seed and request of {@code experiment} is a subset of its faults. */
+    boolean coversExperiment(Experiment experiment) {
+        addPendingSets();
+        return sets.containsSubset(
+                experiment.faults(),
+                label -> label.seed() == experiment.seed()
+                        && label.requests().stream()
+                                .anyMatch(index -> options.requests().get(index).equals(experiment.request())));
+    }
+
     long getSetCount() {
         addPendingSets();
         return sets.countSets();

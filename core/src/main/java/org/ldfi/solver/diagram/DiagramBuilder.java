@@ -4,6 +4,8 @@ import static org.ldfi.solver.diagram.NodeTable.EMPTY;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
@@ -104,6 +107,27 @@ public final class DiagramBuilder {
     public long countSets() {
         mergePendingProducts();
         return nodes.countSets(root);
+    }
+
+    /** Returns whether some set so far is a subset of {@code superset}, and has a label that {@code filter} accepts. */
+    public boolean containsSubset(FaultSet superset, Predicate<SetLabel> filter) {
+        mergePendingProducts();
+        return containsSubset(
+                root,
+                new IntOpenHashSet(
+                        superset.faults().stream().mapToInt(faults::findId).toArray()),
+                filter);
+    }
+
+    private boolean containsSubset(int reference, IntSet faultIndexes, Predicate<SetLabel> filter) {
+        int node = reference;
+        for (; !NodeTable.isLeaf(node); node = nodes.getLow(node)) {
+            if (faultIndexes.contains(nodes.getFaultIndex(node))
+                    && containsSubset(nodes.getHigh(node), faultIndexes, filter)) {
+                return true;
+            }
+        }
+        return nodes.getLabels(node).stream().anyMatch(filter);
     }
 
     /** Returns the sets so far. Equal sets give equal diagrams, in whatever order and factors they were added. */

@@ -142,6 +142,8 @@ class FailingSetDiagramTest {
                             .filter(set ->
                                     superset.faults().containsAll(set.faults().faults()))
                             .toList());
+            assertThat(sample.builder.containsSubset(superset, label -> label.matchesRequest(1, 0)))
+                    .isEqualTo(diagram.findSubsets(superset).stream().anyMatch(set -> set.matchesRequest(1, 0)));
             assertThat(sets).containsAll(smallestSets);
             sets.stream()
                     .collect(Collectors.groupingBy(FailingSet::toLabel))
