@@ -25,6 +25,8 @@ public final class InjectionPoints {
 
     private static final String CALLER_GROUP_PREFIX = "(caller) ";
 
+    private static final String MESSAGES_GROUP_PREFIX = "(messages) ";
+
     private record Visit(
             TraceNode node, String pathPrefix, @Nullable String instance) {}
 
@@ -64,12 +66,23 @@ public final class InjectionPoints {
             FaultKind kind, Visit attempt, SpanKind.Rpc rpc, String path, Consumer<String> visitor) {
         switch (kind) {
             case CRASH, HANG -> visitor.accept(rpc.instance());
-            case DROP_REQUEST, DROP_RESPONSE -> visitor.accept(path);
-            case ERROR, DELAY_RESPONSE, STALL_RESPONSE -> {
+            case DROP_REQUEST -> {
+                if (!isWebSocketMessage(attempt.node(), rpc, false)) {
+                    visitor.accept(path);
+                }
+            }
+            case DROP_RESPONSE, RESET -> {
+                if (!isWebSocketMessage(attempt.node(), rpc, true)) {
+                    visitor.accept(path);
+                }
+            }
+            case ERROR, DELAY_REQUEST, DELAY_RESPONSE, STALL_RESPONSE -> {
                 if (!isByteStream(attempt.node(), rpc)) {
                     visitor.accept(path);
                 }
             }
+            case CRASH_MID_RESPONSE ->
+                attempt.node().getChildren().forEach(handler -> visitCuts(handler, path, visitor));
             case STATUS -> {
                 if (!isByteStream(attempt.node(), rpc)) {
                     FaultKind.OFFERED_STATUSES.forEach(
@@ -84,7 +97,7 @@ public final class InjectionPoints {
                 }
             }
             case CRASH_DURING -> {
-                if (attempt.node().getChildren().stream().anyMatch(handler -> !isTruncated(handler))) {
+                if (!isWebSocketMessage(attempt.node(), rpc, true) && attempt.node().getChildren().stream().anyMatch(handler -> !isTruncated(handler))) {
                     visitor.accept(path);
                 }
             }
@@ -97,6 +110,35 @@ public final class InjectionPoints {
         }
     }
 
+    /** A cut after the first message is {@code crash-during}, and a cut after the last would lose no message. */
+    private static void visitCuts(TraceNode handler, String path, Consumer<String> visitor) {
+        String group = handler.getGroup();
+        if (group != null && group.startsWith(MESSAGES_GROUP_PREFIX)) {
+            visitor.accept(path + FaultKind.STEP_SEPARATOR + FaultKind.HALF_MESSAGE);
+            int messageCount = Integer.parseInt(group.substring(MESSAGES_GROUP_PREFIX.length()));
+            for (int sentCount = 2; sentCount < messageCount; sentCount++) {
+                visitor.accept(path + FaultKind.STEP_SEPARATOR + sentCount);
+            }
+        }
+    }
+
+    /** Returns the {@code group} of a real handler whose response has {@code messageCount} messages; null for 0. */
+    public static @Nullable String formatMessagesGroup(int messageCount) {
+        return messageCount == 0
+                ? null
+                : MESSAGES_GROUP_PREFIX + Math.min(messageCount, FaultKind.MAX_CUT_MESSAGE_COUNT + 1);
+    }
+
+    /** Returns the name of the WebSocket messages that callers send to {@code instance}, or receive from it. */
+    public static String formatWebSocketName(String instance, boolean isFromCaller) {
+        return instance + (isFromCaller ? ".ws.send" : ".ws.receive");
+    }
+
+    /** A message offers the faults of a request if it is from the caller, and otherwise those of a response. */
+    private static boolean isWebSocketMessage(TraceNode attempt, SpanKind.Rpc rpc, boolean isFromCaller) {
+        return attempt.getName().startsWith(formatWebSocketName(rpc.instance(), isFromCaller));
+    }
+
     /** Returns the start of the names of the calls to {@code instance}, whose protocol is plain TCP. */
     public static String formatByteStreamName(String instance) {
         return instance + ".tcp";
@@ -104,7 +146,7 @@ public final class InjectionPoints {
 
     /** A byte stream has no statuses and no response headers. */
     private static boolean isByteStream(TraceNode attempt, SpanKind.Rpc rpc) {
-        return attempt.getName().startsWith(formatByteStreamName(rpc.instance()));
+        return attempt.getName().startsWith(formatByteStreamName(rpc.instance())) || isWebSocketMessage(attempt, rpc, true) || isWebSocketMessage(attempt, rpc, false);
     }
 
     /**

@@ -11,6 +11,10 @@ public record Fault(FaultKind kind, String subject) implements Comparable<Fault>
         if (fault.kind == FaultKind.STATUS && !fault.getParameter().matches("[45][0-9][0-9]")) {
             throw new InputException("malformed fault id '" + id + "'; expected status:PATH#STATUS, from 400 to 599");
         }
+        if (fault.kind == FaultKind.CRASH_MID_RESPONSE
+                && !fault.getParameter().matches("[1-9][0-9]{0,8}|" + FaultKind.HALF_MESSAGE)) {
+            throw new InputException("malformed fault id '" + id + "'; expected PATH#half, or PATH#COUNT with a count from 1");
+        }
         return fault;
     }
 

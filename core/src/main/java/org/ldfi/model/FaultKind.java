@@ -31,11 +31,20 @@ public enum FaultKind {
     /** The subject is an attempt path, whose response stops after its headers. */
     STALL_RESPONSE("stall-response"),
     /** The subject is an instance, which accepts connections and serves no request for the whole run. */
-    HANG("hang");
+    HANG("hang"),
+    /**
+     * The subject is {@code PATH#COUNT} or {@code PATH#half}. The attempt's instance crashes after that many messages of
+     * its response, or in the middle of the first.
+     */
+    CRASH_MID_RESPONSE("crash-mid-response"),
+    /** The subject is an attempt path, whose request arrives after the caller's timeout and after what the caller then did. */
+    DELAY_REQUEST("delay-request"),
+    /** The subject is an attempt path, whose connection is reset in place of its response. The instance stays up. */
+    RESET("reset");
 
     public static final char LINK_SEPARATOR = '>';
 
-    /** Precedes the parameter of a subject: the step of {@code crash-before}, or the status of {@code status}. */
+    /** Precedes the parameter of a subject, such as the step of {@code crash-before} or the status of {@code status}. */
     public static final char STEP_SEPARATOR = '#';
 
     /** The status of an {@code error} fault. */
@@ -44,10 +53,16 @@ public enum FaultKind {
     /** The statuses that a campaign tries for {@code status}: forbidden, not found, throttled and internal error. */
     public static final List<Integer> OFFERED_STATUSES = List.of(403, 404, 429, 500);
 
+    /** The parameter of a {@code crash-mid-response} that cuts the body, or the first message of a stream, in two. */
+    public static final String HALF_MESSAGE = "half";
+
+    /** Bounds the points of a long stream: a campaign cuts it after each of its messages up to this one. */
+    public static final int MAX_CUT_MESSAGE_COUNT = 8;
+
     public static final List<FaultKind> DEFAULTS = List.of(CRASH, DROP_REQUEST, DROP_RESPONSE);
 
     public static final List<FaultKind> SERVICE_DEFAULTS =
-            List.of(CRASH, DROP_REQUEST, DROP_RESPONSE, CRASH_DURING, ERROR);
+            List.of(CRASH, DROP_REQUEST, DROP_RESPONSE, CRASH_DURING, CRASH_MID_RESPONSE, ERROR);
 
     /** The kinds of the emulator and of the target protocol. The guarded search reasons about these only. */
     public static final List<FaultKind> EMULATED =
@@ -74,7 +89,7 @@ public enum FaultKind {
 
     /** Returns whether faults of this kind crash an instance at a time that depends on the run. */
     public boolean isMidRunCrash() {
-        return this == CRASH_DURING || this == CRASH_BEFORE;
+        return this == CRASH_DURING || this == CRASH_BEFORE || this == CRASH_MID_RESPONSE;
     }
 
     /** Returns whether the subject names an attempt, and not an instance, a service or a link. */
@@ -84,7 +99,7 @@ public enum FaultKind {
 
     /** Returns whether the subject is {@code PATH#PARAMETER}. */
     public boolean hasParameter() {
-        return this == CRASH_BEFORE || this == STATUS;
+        return this == CRASH_BEFORE || this == STATUS || this == CRASH_MID_RESPONSE;
     }
 
     public static FaultKind parse(String label) {

@@ -58,6 +58,14 @@ public final class CauseSentence {
                 case STATUS -> clauses.add(attempt + " is answered with status " + fault.getParameter());
                 case DELAY_RESPONSE -> clauses.add("the response of " + attempt + " arrives after the timeout");
                 case STALL_RESPONSE -> clauses.add("the response of " + attempt + " stalls after its headers");
+                case DELAY_REQUEST -> clauses.add("the request of " + attempt + " arrives after the timeout");
+                case RESET -> clauses.add("the connection of " + attempt + " is reset before the response");
+                case CRASH_MID_RESPONSE ->
+                    clauses.add("the callee of " + attempt + " crashes "
+                            + (fault.getParameter().equals(FaultKind.HALF_MESSAGE)
+                                    ? "in the middle"
+                                    : "after message " + fault.getParameter())
+                            + " of its response");
                 case HANG -> clauses.add(subject + " hangs");
                 case PARTITION -> clauses.add(subject.replaceFirst(">", " cannot reach "));
                 case CRASH_DURING -> clauses.add("the callee of " + attempt + " crashes before it responds");

@@ -33,7 +33,7 @@ public record CallSite(String path, String callerInstance, String instance) {
                     ERROR,
                     STATUS,
                     DELAY_RESPONSE,
-                    STALL_RESPONSE -> path;
+                    STALL_RESPONSE, CRASH_MID_RESPONSE, DELAY_REQUEST, RESET -> path;
         };
     }
 

@@ -42,7 +42,7 @@ final class FaultTable {
                 case OUTAGE -> downServices.add(subject);
                 case PARTITION -> partitionedLinks.add(subject);
                 case CRASH_DURING -> insertPath(root, subject).crashesAtEnd = true;
-                case ERROR, STATUS, DELAY_RESPONSE, STALL_RESPONSE, HANG ->
+                case ERROR, STATUS, DELAY_RESPONSE, STALL_RESPONSE, HANG, CRASH_MID_RESPONSE, DELAY_REQUEST, RESET ->
                     OfferedKinds.EMULATED.checkKind(fault.kind());
                 case CRASH_BEFORE -> {
                     int separator = subject.indexOf(FaultKind.STEP_SEPARATOR);
