@@ -34,11 +34,6 @@
       <version>1.11.0-alpha</version>
     </dependency>
     <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java-util</artifactId>
-      <version>4.36.2</version>
-    </dependency>
-    <dependency>
       <groupId>org.ldfi</groupId>
       <artifactId>ldfi-core</artifactId>
       <version>${project.version}</version>

@@ -24,6 +24,11 @@
       <version>4.2.21.Final</version>
     </dependency>
     <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java-util</artifactId>
+      <version>4.36.2</version>
+    </dependency>
+    <dependency>
       <groupId>org.ldfi</groupId>
       <artifactId>ldfi-core</artifactId>
       <version>${project.version}</version>

@@ -1,5 +1,7 @@
 package org.ldfi.report.diagnosis;
 
+import org.ldfi.model.FaultKind;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;

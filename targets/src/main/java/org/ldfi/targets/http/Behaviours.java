@@ -20,6 +20,9 @@ import org.ldfi.model.FaultKind;
  * shown the same behaviour, then no state from earlier runs affected this one. Thread-safe.
  */
 final class Behaviours {
+    private static final Set<FaultKind> PARTIAL_RESPONSE_KINDS =
+            Set.of(FaultKind.DELAY_RESPONSE, FaultKind.STALL_RESPONSE, FaultKind.CRASH_MID_RESPONSE);
+
     private final MessageMasks masks;
     /** A refused call leaves no record, so a crash is taken as an input of every service that ever called the instance. */
     private final Map<String, Set<String>> calleesByService = new ConcurrentHashMap<>();
@@ -80,12 +83,11 @@ final class Behaviours {
         return call.result().equals(call.handlerResult()) ? describeMessages(call) : "";
     }
 
-    /** A late or stalled response has the result of a lost one, but is another input to the caller. */
+    /** A late, stalled or cut response has the result of a lost one, but is another input to the caller. */
     private static String describeDelays(Call call, Observation observation) {
         return observation.firedFaults().faults().stream()
-                .filter(fault -> fault.subject().equals(call.path()))
-                .map(Fault::kind)
-                .filter(kind -> kind == FaultKind.DELAY_RESPONSE || kind == FaultKind.STALL_RESPONSE)
+                .filter(fault -> fault.getLocation().equals(call.path()) && PARTIAL_RESPONSE_KINDS.contains(fault.kind()))
+                .map(fault -> fault.kind() + fault.getParameter())
                 .toList()
                 .toString();
     }
@@ -94,7 +96,7 @@ final class Behaviours {
     static SortedSet<String> findDownInstances(Observation observation) {
         SortedSet<String> instances = new TreeSet<>(observation.faults().collectSubjects(FaultKind.CRASH));
         instances.addAll(observation.faults().collectSubjects(FaultKind.OUTAGE));
-        Set<String> paths = observation.faults().collectSubjects(FaultKind.CRASH_DURING);
+        Set<String> paths = observation.faults().faults().stream().filter(fault -> fault.kind().isMidRunCrash()).map(Fault::getLocation).collect(Collectors.toSet());
         observation
                 .streamCalls()
                 .filter(call -> paths.contains(call.path()))

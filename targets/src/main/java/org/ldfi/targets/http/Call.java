@@ -14,6 +14,7 @@ import org.ldfi.targets.http.proxy.Message;
  * @param handlerResult what the instance answered, or null if the request did not reach it
  * @param request the request's target, a space and its body, without UUIDs and the present time
  * @param response the response's body, masked in the same way
+ * @param responseMessageCount the messages in the response's body, between which a crash can cut it
  */
 record Call(
         String path,
@@ -26,8 +27,7 @@ record Call(
         long endNanos,
         long handlerEndNanos,
         String request,
-        String response,
-        List<Call> children) {
+        String response, int responseMessageCount, List<Call> children) {
 
     static Call of(CallRecord record) {
         Message response = record.response();
@@ -44,7 +44,8 @@ record Call(
                 VaryingText.maskText(record.request().target()) + " "
                         + MessageMasks.maskBody(record.request().body().toByteArray()),
                 response == null ? "" : MessageMasks.maskBody(response.body().toByteArray()),
-                record.children().stream().map(Call::of).toList());
+                response == null ? 0 : response.countMessages(),
+ record.children().stream().map(Call::of).toList());
     }
 
     /** Returns the last segment of the path: the call's name and the attempt's number. */
@@ -74,8 +75,7 @@ record Call(
                 endNanos,
                 handlerEndNanos,
                 request,
-                response,
-                remainingChildren);
+                response, responseMessageCount, remainingChildren);
     }
 
     String getRequestBody() {

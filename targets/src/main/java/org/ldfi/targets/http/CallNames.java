@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,11 +30,17 @@ final class CallNames {
     /** A path segment that may be generated. Plain short words that differ are different endpoints. */
     private static final Pattern GENERATED_SEGMENT = Pattern.compile("(?!-replica)(.*[0-9].*|.{6,})");
 
-    /** The name of a plain TCP command, which has no generated part. */
-    private static final Pattern COMMAND_NAME = Pattern.compile("[^.]+\\.[0-9]+\\.tcp.*");
+    /** The name of a plain TCP command or a WebSocket message, which has no generated part. */
+    private static final Pattern COMMAND_NAME = Pattern.compile("[^.]+\\.[0-9]+\\.(tcp|ws).*");
 
     private static final int MIN_OVERLAP_COUNT = 3;
     private static final double MIN_OVERLAP_SHARE = 0.25;
+
+    /** The plain TCP services whose commands the proxy cannot delimit. */
+    final Set<String> servicesWithUnknownProtocol = ConcurrentHashMap.newKeySet();
+
+    private final Set<String> bypassedInstances = new ConcurrentSkipListSet<>();
+    private final Set<String> ignoredCalls = new ConcurrentSkipListSet<>();
 
     /** The segments of a name, of which the varying ones end with {@link VaryingText#MASK}. */
     private final List<List<String>> templates = new CopyOnWriteArrayList<>();
@@ -78,6 +86,24 @@ final class CallNames {
         if (hasOverlap && (isFirstRequest || isFrequent) && unorderedCommands.add(commandName)) {
             recordChange(publishedRepeatedNames.contains(commandName) ? commandName : null);
         }
+    }
+
+    /** Records that a call to {@code instance} got no fault: by {@code ignoredGlob}, or else as a background command. */
+    void recordBypass(String instance, @Nullable String ignoredGlob) {
+        bypassedInstances.add(instance);
+        if (ignoredGlob != null) {
+            ignoredCalls.add(ignoredGlob + " of " + Call.getService(instance));
+        }
+    }
+
+    /** Returns the instances that, during a run, got an ignored call or a background command. */
+    List<String> listBypassedInstances() {
+        return List.copyOf(bypassedInstances);
+    }
+
+    /** Returns {@code GLOB of SERVICE} for each glob under {@code ignore} that matched a call without trace context in a run. */
+    List<String> listIgnoredCalls() {
+        return List.copyOf(ignoredCalls);
     }
 
     boolean isBackgroundCommand(String text) {

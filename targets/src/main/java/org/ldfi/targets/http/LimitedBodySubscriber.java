@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.proxy.GrpcClient;
+
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -11,7 +13,7 @@ import org.ldfi.model.LimitExceededException;
 
 /** Fails a response whose body exceeds {@link #MAX_BODY_BYTES}. The JDK has such a subscriber from version 25 on. */
 final class LimitedBodySubscriber<T> implements HttpResponse.BodySubscriber<T> {
-    private static final long MAX_BODY_BYTES = 64 << 20;
+    private static final long MAX_BODY_BYTES = GrpcClient.MAX_RESPONSE_BYTES;
 
     private final HttpResponse.BodySubscriber<T> delegate;
     private Flow.@Nullable Subscription subscription;

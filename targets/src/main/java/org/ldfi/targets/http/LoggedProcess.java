@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.proxy.Secrets;
+
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -81,9 +83,12 @@ record LoggedProcess(String label, ProcessTree tree, Path logFile, Future<?> tru
 
     String readLogEnd() throws IOException {
         try (FileChannel channel = FileChannel.open(logFile)) {
-            InputStream input =
-                    Channels.newInputStream(channel.position(Math.max(0, channel.size() - MAX_EXCERPT_BYTES)));
-            return new String(input.readNBytes(MAX_EXCERPT_BYTES), StandardCharsets.UTF_8).strip();
+            // The margin lets a secret be recognized that the start of the excerpt would cut in two.
+            int byteCount = MAX_EXCERPT_BYTES + Secrets.getMaxEncodedLength();
+            long startPosition = Math.max(0, channel.size() - byteCount);
+            InputStream input = Channels.newInputStream(channel.position(startPosition));
+            String text = new String(input.readNBytes(byteCount), StandardCharsets.UTF_8);
+            return Secrets.maskSecretsFrom(text, startPosition == 0 ? 0 : Secrets.getMaxEncodedLength()).strip();
         }
     }
 

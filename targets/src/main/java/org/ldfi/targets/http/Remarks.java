@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import java.util.function.Function;
+
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +62,7 @@ final class Remarks {
         return remarks;
     }
 
-    /** Returns a remark for each name of plain TCP commands of which some got no fault. */
+    /** Returns a remark for each name of plain TCP commands of which some got no fault, and for each ignored call. */
     static List<Remark> listCommandRemarks(TestBed bed) {
         Stream<String> background = bed.names.listBackgroundCommands().stream()
                 .map(name -> "the " + name + " commands that also arrive without any request got no faults");
@@ -70,7 +72,9 @@ final class Remarks {
                                 + " commands of a run got faults"
                         : "only the first " + name
                                 + " command of a run and its retries got faults, since the others have no known order");
-        return Stream.concat(background, unnumbered).map(Remarks::createRemark).toList();
+        Stream<String> ignored = bed.names.listIgnoredCalls().stream()
+                .map(call -> "not tested: the calls to " + call + " that came without trace context got no faults, since 'ignore' lists them");
+        return Stream.of(background, unnumbered, ignored).flatMap(Function.identity()).map(Remarks::createRemark).toList();
     }
 
     static Remark createRemark(String text) {

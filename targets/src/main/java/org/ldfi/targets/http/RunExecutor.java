@@ -366,7 +366,6 @@ final class RunExecutor {
                 exchange.durationNanos(),
                 exchange.durationNanos(),
                 "",
-                bodies,
-                exchange.record().getCalls().stream().map(Call::of).toList());
+                bodies, 0, exchange.record().getCalls().stream().map(Call::of).toList());
     }
 }

@@ -1,5 +1,8 @@
 package org.ldfi.targets.http;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +26,8 @@ final class ServiceNaming implements CallNaming {
     private final boolean isNamedByBody;
     private final List<PathGlob> routes;
     private final List<PathGlob> ignoredPaths;
-    private final CallNames names;
+    private final List<PathGlob> readyPaths;
+ private final CallNames names;
 
     /** In a glob, {@code *} matches within one path segment; the query is disregarded. */
     private record PathGlob(String text, Pattern pattern) {
@@ -40,7 +44,8 @@ final class ServiceNaming implements CallNaming {
         this.isNamedByBody = rules.isNamedByBody();
         this.routes = rules.routes().stream().map(PathGlob::compile).toList();
         this.ignoredPaths = rules.ignoredPaths().stream().map(PathGlob::compile).toList();
-        this.names = names;
+        this.readyPaths = Stream.ofNullable(instance.service().readiness().path()).map(PathGlob::compile).toList();
+ this.names = names;
     }
 
     @Override
@@ -50,9 +55,32 @@ final class ServiceNaming implements CallNaming {
 
     @Override
     public boolean isIgnored(String target) {
-        return names.isBackgroundCommand(target)
-                || findGlob(ignoredPaths, target) != null
-                || HEALTH_CHECK.matcher(target).matches();
+        return names.isBackgroundCommand(target) || findGlob(ignoredPaths, target) != null || isHealthCheck(target);
+    }
+
+    private boolean isHealthCheck(String target) {
+        return HEALTH_CHECK.matcher(target).matches()
+                || findGlob(readyPaths, target) != null;
+    }
+
+    
+    @Override
+    public void recordBypass(String method, String target) {
+        if (method.isEmpty()) {
+            names.recordBypass(instance.name(), null);
+        } else if (!isHealthCheck(target)) {
+            names.recordBypass(instance.name(), Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
+        }
+    }
+
+    @Override
+    public void recordUnknownProtocol() {
+        names.servicesWithUnknownProtocol.add(instance.service().name());
+    }
+
+    @Override
+    public boolean hasUnknownProtocol() {
+        return names.servicesWithUnknownProtocol.contains(instance.service().name());
     }
 
     @Override

@@ -65,7 +65,7 @@ public record ServicesFile(
             String name,
             List<Addresses> instances,
             @Nullable ShellCommand start,
-            @Nullable String readyPath,
+            Readiness readiness,
             boolean isStateless,
             @Nullable TlsFiles tls,
             @Nullable ProxyRules proxyRules) {
@@ -83,9 +83,24 @@ public record ServicesFile(
      * How the proxy treats the calls to one service.
      *
      * @param routes globs; a matching call is named by the glob and not by its own path and query
-     * @param ignoredPaths globs of calls that may arrive without a run's context, such as health checks
+     * @param ignoredPaths globs of calls that may arrive without a run's context, and then get no faults
      */
     record ProxyRules(Protocol protocol, boolean isNamedByBody, List<String> routes, List<String> ignoredPaths) {}
+
+    /**
+     * When an instance is ready.
+     *
+     * @param path an HTTP path that answers 2xx, the path of the gRPC health check, or null if a connection suffices
+     */
+    record Readiness(PortUse port, @Nullable String path) {}
+
+    /** Whether an instance listens on its port. */
+    enum PortUse {
+        REQUIRED,
+        /** The file does not tell whether the process is a server, such as a load balancer, or a worker. */
+        OPTIONAL,
+        NONE
+    }
 
     /** The PEM files with which a service serves TLS. They are read at the start, because {@code prepare} may create them. */
     record TlsFiles(Path certificate, Path key) {}

@@ -23,6 +23,8 @@ import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.ServicesFile.Addresses;
+import org.ldfi.targets.http.ServicesFile.PortUse;
+import org.ldfi.targets.http.ServicesFile.Readiness;
 import org.ldfi.targets.http.ServicesFile.Service;
 import org.ldfi.targets.http.proxy.Protocol;
 
@@ -60,7 +62,7 @@ public final class ServicesReader {
         if (!root.getValue("version").asString().equals("1")) {
             throw root.getValue("version").createError("unsupported version; this release reads version 1");
         }
-        List<RequestTemplate> steps = RequestTemplate.readSteps(root.getValue("request"));
+        List<RequestTemplate> steps = RequestTemplate.readSteps(root.getValue("request"), directory);
         ServicesFile.Commands commands = new ServicesFile.Commands(
                 readCommand(root, "prepare"),
                 readCommand(root, "start"),
@@ -126,22 +128,43 @@ public final class ServicesReader {
             throw node.getValue(hasProxy ? "protocol" : "proxy")
                     .createError("service '" + name + "' receives the request and needs its proxy for HTTP");
         }
-        String readyPath = node.readOptional("ready", RequestTemplate::readPath);
-        List<String> ignoredPaths = new ArrayList<>(readGlobs(node, "ignore"));
-        if (readyPath != null) {
-            ignoredPaths.add(readyPath);
-        }
         boolean isNamedByBody = node.readOrDefault("name_by_body", YamlNode::asBoolean, false);
         return new Service(
                 name,
                 readInstances(key, node, hasProxy),
                 readCommand(node, "start"),
-                readyPath,
-                node.readOrDefault("stateless", YamlNode::asBoolean, isStatelessByDefault),
+                readReadiness(node, hasProxy),
+ node.readOrDefault("stateless", YamlNode::asBoolean, isStatelessByDefault),
                 node.readOptional("tls", this::readTlsFiles),
                 hasProxy
-                        ? new ServicesFile.ProxyRules(protocol, isNamedByBody, readGlobs(node, "routes"), ignoredPaths)
+                        ? new ServicesFile.ProxyRules(protocol, isNamedByBody, readGlobs(node, "routes"), readGlobs(node, "ignore"))
                         : null);
+    }
+
+    private static Readiness readReadiness(YamlNode service, boolean hasProxy) {
+        YamlNode node = service.findValue("ready");
+        if (node == null) {
+            boolean needsPort = hasProxy
+                    || service.findValue("instances") != null
+                    || service.readOrDefault("start", YamlNode::asString, "").matches("(?s).*\\$\\{?PORT\\b.*");
+            return new Readiness(needsPort ? PortUse.REQUIRED : PortUse.OPTIONAL, null);
+        }
+        return switch (node.asString()) {
+            case "port" -> new Readiness(PortUse.REQUIRED, null);
+            case "grpc" -> new Readiness(PortUse.REQUIRED, ReadinessCheck.GRPC_HEALTH_PATH);
+            case "started" -> {
+                if (hasProxy) {
+                    throw node.createError("'ready: started' is for a worker without a port, which needs 'proxy: false'");
+                }
+                yield new Readiness(PortUse.NONE, null);
+            }
+            default -> {
+                if (!node.asString().startsWith("/")) {
+                    throw node.createError("'ready' is '" + node.asString() + "'; expected grpc, port, started, or a path that must start with '/'");
+                }
+                yield new Readiness(PortUse.REQUIRED, RequestTemplate.readPath(node));
+            }
+        };
     }
 
     /** The proxy tells HTTP/1.1, HTTP/2 and gRPC apart by itself, so their names all mean {@link Protocol#HTTP}. */
@@ -156,8 +179,8 @@ public final class ServicesReader {
     private ServicesFile.TlsFiles readTlsFiles(YamlNode node) {
         node.checkKeys("certificate", "key");
         return new ServicesFile.TlsFiles(
-                directory.resolve(node.getValue("certificate").asString()),
-                directory.resolve(node.getValue("key").asString()));
+                RequestTemplate.resolveFile(node.getValue("certificate"), directory),
+                RequestTemplate.resolveFile(node.getValue("key"), directory));
     }
 
     private List<Addresses> readInstances(YamlNode key, YamlNode service, boolean hasProxy) {

@@ -1,5 +1,13 @@
 package org.ldfi.targets.http;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.ldfi.targets.http.proxy.GrpcClient;
+import org.ldfi.targets.http.proxy.Secrets;
+
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -62,9 +70,13 @@ final class StepClient {
 
     Response sendStep(RequestTemplate step, String baseUrl, Map<String, String> traceHeaders)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = step.buildRequest(baseUrl, experiment, runId, savedValues);
+        RequestTemplate.FilledRequest filled = step.buildRequest(baseUrl, experiment, runId, savedValues);
+ HttpRequest.Builder request = filled.builder();
         traceHeaders.forEach(request::setHeader);
         HttpRequest configured = request.build();
+        if (step.grpcDescriptors() != null) {
+            return sendGrpcCall(step, GrpcMethod.load(step.grpcDescriptors(), step.path(), step.node()), configured, filled.body());
+        }
         String path = configured.uri().getRawPath();
         String cookieHeader = cookies.formatHeader(
                 path, configured.headers().firstValue("Cookie").orElse(""));
@@ -73,11 +85,35 @@ final class StepClient {
         }
         CompletableFuture<HttpResponse<byte[]>> future = client.sendAsync(
                 request.build(), head -> new LimitedBodySubscriber<>(HttpResponse.BodySubscribers.ofByteArray()));
-        long timeoutMs = step.timeout().toMillis();
-        try {
-            HttpResponse<byte[]> response = future.get(timeoutMs, TimeUnit.MILLISECONDS);
+        return awaitResponse(step, future, response -> {
             response.headers().allValues("Set-Cookie").forEach(header -> cookies.storeCookie(path, header));
             return new Response(response.statusCode(), response.body(), null);
+        });
+    }
+
+    private static Response sendGrpcCall(RequestTemplate step, GrpcMethod method, HttpRequest request, String json)
+            throws InterruptedException {
+        ByteString message;
+        try {
+            message = method.encodeRequest(json);
+        } catch (InvalidProtocolBufferException e) {
+            throw step.node().createError("'body' is no " + method.descriptor().getInputType().getFullName() + " in JSON: "
+                    + Secrets.maskSecrets(String.valueOf(e.getMessage())));
+        }
+        return awaitResponse(step, GrpcClient.sendCall(request.uri(), request.headers().map(), message), response -> {
+            try {
+                return new Response(response.status(), method.formatResponse(response).getBytes(StandardCharsets.UTF_8), null);
+            } catch (InvalidProtocolBufferException e) {
+                return new Response(0, new byte[0], "the response is no " + method.descriptor().getOutputType().getFullName());
+            }
+        });
+    }
+
+    private static <T> Response awaitResponse(RequestTemplate step, Future<T> future, Function<T, Response> converter)
+            throws InterruptedException {
+        long timeoutMs = step.timeout().toMillis();
+        try {
+            return converter.apply(future.get(timeoutMs, TimeUnit.MILLISECONDS));
         } catch (TimeoutException e) {
             return new Response(0, new byte[0], "no response within " + timeoutMs + " ms");
         } catch (ExecutionException e) {
@@ -96,10 +132,10 @@ final class StepClient {
         for (Map.Entry<String, JsonPointer> field : step.savedFields().entrySet()) {
             try {
                 JsonNode value = JsonMapper.shared().readTree(response.body()).at(field.getValue());
-                if (!value.isValueNode() || value.isNull()) {
+                if (value.isMissingNode() || value.isNull()) {
                     return field.getValue();
                 }
-                savedValues.put(field.getKey(), value.asString());
+                savedValues.put(field.getKey(), value.isValueNode() ? value.asString() : value.toString());
             } catch (JacksonException e) {
                 return field.getValue();
             }

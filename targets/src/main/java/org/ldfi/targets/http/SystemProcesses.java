@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /** The processes of one copy of the system, with their logs and their scratch directory. Thread-safe. */
 final class SystemProcesses implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SystemProcesses.class);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+    
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
     private static final long PROBE_INTERVAL_MS = 10;
     private static final int MAX_LOG_LINE_COUNT = 5;
@@ -44,7 +44,7 @@ final class SystemProcesses implements AutoCloseable {
 
     private final ServicesFile file;
     private final Deployment deployment;
-    private final HttpClient client;
+    private final ReadinessCheck readiness;
     private final Path directory = Files.createTempDirectory("ldfi-services-");
     private final Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
     private final Map<String, LoggedProcess> processesByLabel = new ConcurrentSkipListMap<>();
@@ -54,7 +54,7 @@ final class SystemProcesses implements AutoCloseable {
     SystemProcesses(ServicesFile file, Deployment deployment, HttpClient client) throws IOException {
         this.file = file;
         this.deployment = deployment;
-        this.client = client;
+        this.readiness = new ReadinessCheck(client, file.timing().startTimeout());
     }
 
     Path getScratchDirectory() {
@@ -75,7 +75,7 @@ final class SystemProcesses implements AutoCloseable {
     void startInstances(List<Instance> instances, boolean isWholeSystem, Consumer<Instance> onListening)
             throws IOException, InterruptedException {
         for (Instance instance : instances) {
-            if (instance.service().start() != null && acceptsConnections(instance)) {
+            if (instance.service().start() != null && ReadinessCheck.acceptsConnections(instance)) {
                 throw new InputException(file.sourceName() + ": cannot start " + instance.name()
                         + ", because another process listens on " + instance.getUpstreamUrl()
                         + "; stop that process, or choose another port");
@@ -99,12 +99,13 @@ final class SystemProcesses implements AutoCloseable {
         Duration timeout = file.timing().startTimeout();
         List<Instance> waiting = new ArrayList<>(instances);
         while (true) {
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            String firstObstacle = null;
             for (Instance instance : List.copyOf(waiting)) {
-                if (acceptsConnections(instance)) {
-                    onListening.accept(instance);
-                    if (isReady(instance)) {
-                        waiting.remove(instance);
-                    }
+                String obstacle = readiness.findObstacle(instance, elapsed, onListening);
+                firstObstacle = firstObstacle == null ? obstacle : firstObstacle;
+                if (obstacle == null) {
+                    waiting.remove(instance);
                 }
             }
             if (waiting.isEmpty()) {
@@ -114,12 +115,11 @@ final class SystemProcesses implements AutoCloseable {
             if (failure != null) {
                 throw new InputException(file.sourceName() + ": " + failure);
             }
-            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             if (isClosed || elapsed.compareTo(timeout) > 0) {
                 throw new InputException(
                         file.sourceName() + ": " + waiting.get(0).name() + " was not ready at "
                                 + waiting.get(0).getUpstreamUrl() + " within " + timeout.toMillis()
-                                + " ms; make it listen on that port, or raise start_timeout_ms" + describeLogs());
+                                + " ms; " + firstObstacle + ", or raise start_timeout_ms" + describeLogs());
             }
             Thread.sleep(Math.max(PROBE_INTERVAL_MS, elapsed.toMillis() / 50));
         }
@@ -132,7 +132,7 @@ final class SystemProcesses implements AutoCloseable {
     }
 
     List<Instance> findListeningInstances(List<Instance> instances) {
-        return instances.stream().filter(SystemProcesses::acceptsConnections).toList();
+        return instances.stream().filter(ReadinessCheck::acceptsConnections).toList();
     }
 
     /**
@@ -272,33 +272,6 @@ final class SystemProcesses implements AutoCloseable {
                                 process::close, task -> new Thread(task, "stop-process").start()))
                         .toArray(CompletableFuture[]::new))
                 .join();
-    }
-
-    private static boolean acceptsConnections(Instance instance) {
-        try (Socket socket = new Socket()) {
-            socket.connect(instance.upstream(), (int) PROBE_TIMEOUT.toMillis());
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
-    }
-
-    private boolean isReady(Instance instance) throws InterruptedException {
-        String readyPath = instance.service().readyPath();
-        if (readyPath == null) {
-            return true;
-        }
-        try {
-            HttpRequest probe = HttpRequest.newBuilder(URI.create(instance.getUpstreamUrl() + readyPath))
-                    .timeout(PROBE_TIMEOUT)
-                    .build();
-            // The timeout ends with the response's head, so the body is not awaited.
-            HttpResponse<InputStream> response = client.send(probe, HttpResponse.BodyHandlers.ofInputStream());
-            response.body().close();
-            return response.statusCode() / 100 == 2;
-        } catch (IOException e) {
-            return false;
-        }
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.ldfi.targets.http;
 
+import java.util.UUID;
+import org.ldfi.targets.http.proxy.Secrets;
+
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -24,8 +27,9 @@ final class VaryingText {
 
     private VaryingText() {}
 
+    /** Also masks the values from the environment, which must not be stored. */
     static String maskText(String text) {
-        String withoutIds = UUID.matcher(text).replaceAll(MASK);
+        String withoutIds = UUID.matcher(Secrets.maskSecrets(text)).replaceAll(MASK);
         String withoutDates = DATE.matcher(withoutIds).replaceAll(match -> isToday(match) ? MASK : "$0");
         return NUMBER.matcher(withoutDates).replaceAll(match -> isPresentTime(match) ? MASK : "$0");
     }

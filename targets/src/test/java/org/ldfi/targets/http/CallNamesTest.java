@@ -75,10 +75,10 @@ class CallNamesTest {
                         9,
                         9,
                         "/ ",
-                        "",
+                        "", 0,
                         List.of()))
                 .toList();
-        Call entry = new Call("", "request", "front.0", null, "200", "200", 0, 9, 9, "", "", attempts);
+        Call entry = new Call("", "request", "front.0", null, "200", "200", 0, 9, 9, "", "", 0, attempts);
 
         names.separateRacingCalls(entry, true);
         names.separateRacingCalls(entry, true);

@@ -1,5 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
+import java.time.Duration;
+
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -37,6 +39,9 @@ final class Attempt {
     private CallerState callerState = CallerState.WAITING;
     private @Nullable String handlerResult;
     private boolean isTimeoutExplained;
+ private boolean isAbandoned;
+ /** Whether a fault still holds the request back. */
+ private boolean isRequestHeld;
     private Runnable abandonListener = () -> {};
 
     private enum CallerState {
@@ -73,6 +78,7 @@ final class Attempt {
         this.injection = injection;
         this.request = head == null ? null : new MessageRecorder(head);
         this.startNanos = run.recordEvent();
+ this.isRequestHeld = injection.action() == Injection.Action.DELAY_REQUEST;
         this.isTimeoutExplained = injection.action().causesTimeout;
     }
 
@@ -144,7 +150,28 @@ final class Attempt {
     }
 
     void notifyAbandoned() {
+        isAbandoned = true;
         abandonListener.run();
+    }
+
+    /**
+     * Marks a delayed request as sent, and returns true, if no handler of the run is at work and no event has happened for
+     * {@code quietTime}, or for {@code waitingQuietTime} if the caller has not given up.
+     */
+    boolean releaseIfQuiet(Duration quietTime, Duration waitingQuietTime) {
+        synchronized (run) {
+            Duration requiredTime = callerState == CallerState.WAITING && !isAbandoned ? waitingQuietTime : quietTime;
+            if (run.hasWorkingHandler() || run.getIdleTime().compareTo(requiredTime) < 0) {
+                return false;
+            }
+            isRequestHeld = false;
+            recordGaveUp();
+            return true;
+        }
+    }
+
+    boolean isHandlerWorking() {
+        return isHandlerRunning() && !isRequestHeld;
     }
 
     boolean isOpen() {

@@ -2,98 +2,101 @@ package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
-import org.ldfi.model.Fault;
-import org.ldfi.model.FaultKind;
 
 /**
- * Applies the faults of the exclusive run to one connection of a plain TCP service. The bytes carry no trace id, so all
- * that a caller sends during the run belongs to it. A command is taken to begin with the caller's first bytes after a reply.
+ * Makes the commands on one connection to a plain TCP service attempts. In a known protocol, they depend on the caller's
+ * bytes alone. In an unknown one, a command is taken to begin with the caller's first bytes after a reply.
  */
-final class ByteStreamFaults implements Tunnel.Filter {
-    private final InstanceProxy instance;
-    private final Channel caller;
+final class ByteStreamFaults extends ConnectionFaults {
+    private final CommandFramer framer = new CommandFramer();
     private final CommandNames commandNames = new CommandNames();
-
-    /** The attempt of the latest command, or null if that is none. */
-    private @Nullable Attempt attempt;
-
-    /** The name of the command that awaits its reply. */
-    private @Nullable String pendingCallName;
-
-    private boolean hasCallerBytes;
-    private boolean awaitsReply;
-
+    /** The attempts that await a reply, in their order. The next bytes of the instance count as the reply to all. */
+    private final List<Attempt> awaitingAttempts = new ArrayList<>();
     /** The run in which the latest command began. A command without a reply does not reach into the next run. */
     private @Nullable Run commandRun;
+    /** The name of the latest command, if it belongs to a run and awaits its reply. */
+    private @Nullable String pendingCallName;
 
-    /** A stream that has lost bytes cannot go on, so it stays silent until its run closes it. */
-    private boolean isSilenced;
+    private boolean awaitsReply;
 
     ByteStreamFaults(InstanceProxy instance, Channel caller) {
-        this.instance = instance;
-        this.caller = caller;
+        super(instance, caller);
+        if (instance.route.naming().hasUnknownProtocol()) {
+            framer.markUnknown();
+        }
     }
 
     @Override
-    public boolean acceptBytes(ByteBuf bytes, boolean isFromCaller) {
-        Run run = instance.registry.getExclusiveRun();
-        String name = instance.route.instance();
-        boolean isHung = run != null && run.plan.faults().contains(new Fault(FaultKind.HANG, name));
-        boolean beginsCommand = isFromCaller && !(awaitsReply && Objects.equals(run, commandRun));
-        if (!isFromCaller && !hasCallerBytes) {
-            commandNames.readGreeting(sampleBytes(bytes));
-        } else if (beginsCommand && !isSilenced) {
-            beginCommand(run, sampleBytes(bytes), isHung);
-        }
-        hasCallerBytes |= isFromCaller;
-        awaitsReply = isFromCaller;
-        Injection.Action action =
-                attempt != null && attempt.run.equals(run) ? attempt.injection.action() : Injection.Action.FORWARD;
-        boolean dropsRequest = isHung || action == Injection.Action.DROP_REQUEST;
-        if (run != null && !isSilenced && (dropsRequest || action == Injection.Action.DROP_RESPONSE)) {
-            isSilenced = true;
-            run.addTcpConnectionCloser(() -> Channels.closeAbruptly(caller));
-            if (isHung) {
-                // A caller may not get past its handshake, so any bytes count as the attempt that the hang met.
-                run.recordHang(name);
-            }
-        }
-        if (!isFromCaller || isSilenced) {
-            endCommand();
-        }
-        if (run != null && action == Injection.Action.CRASH && !isFromCaller && !instance.isDown()) {
-            instance.crashInRun(run, caller);
-        }
-        return !instance.isDown() && (isFromCaller ? !dropsRequest : !isSilenced);
+    int readBytes(ByteBuf bytes, boolean isFromCaller, @Nullable Run run) {
+        return isFromCaller ? readCommands(bytes, run) : readReply(bytes, run);
     }
 
-    private void beginCommand(@Nullable Run run, String sample, boolean isHung) {
+    private int readCommands(ByteBuf bytes, @Nullable Run run) {
+        int startIndex = 0;
+        while (framer.getDialect() != CommandFramer.Dialect.UNKNOWN && framer.readMessage(bytes)) {
+            CommandFramer.Dialect dialect = framer.getDialect();
+            String sample = framer.takeSample();
+            String command = commandNames.readCommand(dialect, sample);
+            if (command != null && !beginCommand(run, command, sample)) {
+                return startIndex;
+            }
+            if (isSilenced()) {
+                return bytes.writerIndex();
+            }
+            startIndex = bytes.readerIndex();
+        }
+        boolean beginsUnknownCommand = framer.getDialect() == CommandFramer.Dialect.UNKNOWN
+                && startIndex < bytes.writerIndex()
+                && !(awaitsReply && Objects.equals(run, commandRun));
+        return beginsUnknownCommand && !beginCommand(run, CommandNames.UNKNOWN, "") ? startIndex : bytes.writerIndex();
+    }
+
+    private int readReply(ByteBuf bytes, @Nullable Run run) {
+        framer.readGreeting(bytes);
+        if (framer.hasUndecidedBytes()) {
+            // The instance has answered bytes that are no whole command of a known protocol. A run without faults shows
+            // that first, so that later commands of this service are decided before they arrive.
+            instance.route.naming().recordUnknownProtocol();
+            framer.markUnknown();
+            beginCommand(run, CommandNames.UNKNOWN, "");
+        }
         endCommand();
+        boolean arrives = awaitingAttempts.stream().allMatch(attempt -> applyInjection(attempt, false));
+        awaitingAttempts.clear();
+        return arrives ? bytes.writerIndex() : 0;
+    }
+
+    /** Returns whether the command arrives. */
+    private boolean beginCommand(@Nullable Run run, String command, String sample) {
+        endCommand();
+        if (!Objects.equals(run, commandRun)) {
+            awaitingAttempts.clear();
+        }
         commandRun = run;
-        attempt = null;
-        String command = commandNames.readCommand(sample);
-        if (command == null || isHung) {
-            return;
+        awaitsReply = true;
+        String callName = InjectionPoints.formatByteStreamName(instance.route.instance());
+        Attempt attempt = command.equals(CommandNames.UNKNOWN)
+                ? beginAttempt(run, callName, null)
+                : beginAttempt(run, callName + "." + command, sample);
+        if (attempt != null) {
+            awaitingAttempts.add(attempt);
         }
-        String name = instance.route.instance();
-        String callName = InjectionPoints.formatByteStreamName(name) + (command.isEmpty() ? "" : "." + command);
-        String text = callName + " " + CommandNames.extractWords(sample);
-        CallNaming naming = instance.route.naming();
-        if (naming.isIgnored(text)) {
-            return;
+        boolean arrives = applyInjection(attempt, true);
+        if (isSilenced()) {
+            endCommand();
         }
-        if (run == null) {
-            instance.registry.recordIdleCommand(callName, command.isEmpty() ? callName : text);
-        } else {
-            pendingCallName = callName;
-            run.addPendingCommands(callName, 1);
-            // In an unknown protocol, handshakes and heartbeats would shift the numbers.
-            attempt = run.recordCommand(name, callName, !command.isEmpty() && naming.isOrdered(callName));
-        }
+        return arrives;
+    }
+
+    @Override
+    void recordPending(Run run, String callName) {
+        pendingCallName = callName;
+        run.addPendingCommands(callName, 1);
     }
 
     private void endCommand() {
@@ -101,23 +104,12 @@ final class ByteStreamFaults implements Tunnel.Filter {
             commandRun.addPendingCommands(pendingCallName, -1);
         }
         pendingCallName = null;
+        awaitsReply = false;
     }
 
     @Override
     public void handleCallerEnd() {
         endCommand();
-        if (attempt != null) {
-            attempt.recordGaveUp();
-        }
-    }
-
-    @Override
-    public boolean isSilenced() {
-        return isSilenced || instance.isDown();
-    }
-
-    private static String sampleBytes(ByteBuf bytes) {
-        int length = Math.min(bytes.readableBytes(), CommandNames.SAMPLE_LENGTH);
-        return bytes.toString(bytes.readerIndex(), length, StandardCharsets.ISO_8859_1);
+        super.handleCallerEnd();
     }
 }

@@ -23,4 +23,18 @@ public interface CallNaming {
 
     /** Returns whether the plain TCP commands named {@code callName} come in one order, so that each can have a number. */
     boolean isOrdered(String callName);
+
+    /**
+     * Records that a call arrived during a run and got no fault, because it {@linkplain #isIgnored is ignored}.
+     *
+     * @param method empty for a command to a plain TCP service, or a WebSocket message
+     */
+    default void recordBypass(String method, String target) {}
+
+    /** Records that the service has answered bytes that are no whole command of a protocol that the proxy knows. */
+    default void recordUnknownProtocol() {}
+
+    default boolean hasUnknownProtocol() {
+        return false;
+    }
 }

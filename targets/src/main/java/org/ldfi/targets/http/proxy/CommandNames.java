@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the name of a command from its first bytes, on one connection to Redis, memcached, MongoDB, PostgreSQL or MySQL.
+ * Reads the name of a command from the start of a whole message, on one connection to Redis, memcached, MongoDB, PostgreSQL or MySQL.
  * Handshakes and heartbeats have no name: they depend on connection pools and timers, and not on the request.
  */
 final class CommandNames {
@@ -36,6 +36,8 @@ final class CommandNames {
             "readonly",
             "buildinfo",
             "quit",
+"version",
+"stats",
             "saslstart",
             "saslcontinue",
             "endsessions");
@@ -43,22 +45,19 @@ final class CommandNames {
 
     /** A RESP array; a line of memcached's text protocol; an OP_MSG or an OP_QUERY up to its document's first key. */
     private static final Pattern COMMAND = compile("(?:\\*[0-9]+\r\n\\$[0-9]+\r\n"
-            + "|(?=(?:gets?|gats?|set|add|replace|append|prepend|cas|delete|incr|decr|touch|m[gsdan]|ping|quit)\\s)"
             + "|.{12}\\xdd\\x07\0\0.{10}"
-            + "|.{12}\\xd4\\x07\0\0.{4}[^\0]*\0.{13})([a-z_]+)");
+            + "|.{12}\\xd4\\x07\0\0.{4}[^\0]*\0.{13}"
+            + "|(?=[a-z_]+\\s))([a-z_]+)");
 
     /** The first keyword of an SQL statement, after any comments. */
     private static final String KEYWORD = "(?:[\\s(]|/\\*.*?\\*/|--[^\n]*\n)*+([a-z]*)";
 
-    /** A StartupMessage, an SSLRequest or a GSSENCRequest. */
-    private static final Pattern POSTGRES_START = compile("\0\0..(?:\0\3\0.|\4\\xd2\\x16[/0])");
+    /** The types of the messages after which a client of PostgreSQL awaits a reply: Query, Sync and Flush. */
+    private static final String POSTGRES_COMMAND_ENDS = "QSH";
 
     private static final Pattern POSTGRES_QUERY = compile("(?-i:Q).{4}" + KEYWORD);
     private static final Pattern POSTGRES_PARSE = compile("(?-i:P).{4}([^\0]*)\0" + KEYWORD);
     private static final Pattern POSTGRES_BIND = compile("(?-i:B).{4}[^\0]*\0([^\0]*)\0");
-
-    /** The server's first packet, of protocol version 10. */
-    private static final Pattern MYSQL_GREETING = compile("..\0\0\n[0-9]");
 
     /** COM_QUERY, with or without an empty list of attributes. */
     private static final Pattern MYSQL_QUERY = compile("...\0\3(?:\0\1)?" + KEYWORD);
@@ -66,58 +65,45 @@ final class CommandNames {
     /** COM_STMT_EXECUTE. */
     private static final Pattern MYSQL_EXECUTE = compile("...\0\\x17");
 
-    private static final Pattern LATER_RESP_COMMAND = compile("\r\n\\*[0-9]+\r\n\\$[0-9]+\r\n([a-z_]+)\r");
-
-    /** A statement after a semicolon, or in a further Query or Parse message. */
-    private static final Pattern LATER_STATEMENT =
-            compile("(?:;|(?-i:Q)\0...|(?-i:P)\0...[^\0]*\0)\\s*+([a-z]+)[\\s;\0]");
-
+    /** A statement after a semicolon. */
+    private static final Pattern LATER_STATEMENT = compile(";\\s*+([a-z]+)[\\s;\0]");
     /** Four or more letters that are no part of a hexadecimal or mixed id. */
     private static final Pattern WORD = compile("(?<![a-z0-9])(?![a-f]++(?![a-z]))[a-z]{4,}+(?![0-9])");
 
-    private static final Pattern TLS_RECORD = compile("[\\x14-\\x17]\3[\1\3]");
+    
 
     private final Map<String, String> keywordsByStatement = new HashMap<>();
-    private Dialect dialect = Dialect.OTHER;
+    /** Whether a message since the last of {@link #POSTGRES_COMMAND_ENDS} has named the command that they form together. */
+    private boolean isPostgresCommandNamed;
 
-    /** The SQL protocols are recognized by their first message only. */
-    private enum Dialect {
-        POSTGRES,
-        MYSQL,
-        OTHER
-    }
-
-    /** Notes bytes that the instance sent before the caller sent any. */
-    void readGreeting(String sample) {
-        if (MYSQL_GREETING.matcher(sample).lookingAt()) {
-            dialect = Dialect.MYSQL;
-        }
-    }
-
-    /** Returns the name of the command that starts with {@code sample}, in lower case, or null if it has none. */
+    /** Returns the lower-case name of the command that begins with the message {@code sample}, or null if none does. */
     @Nullable
-    String readCommand(String sample) {
-        if (TLS_RECORD.matcher(sample).lookingAt()) {
-            return UNKNOWN;
+    String readCommand(CommandFramer.Dialect dialect, String sample) {
+        if (dialect == CommandFramer.Dialect.POSTGRES) {
+            String name = skipSessionStatements(readPostgresKeyword(sample), sample);
+            boolean wasNamed = isPostgresCommandNamed;
+            isPostgresCommandNamed = (wasNamed || name != null) && POSTGRES_COMMAND_ENDS.indexOf(sample.charAt(0)) < 0;
+            return wasNamed ? null : name;
         }
-        if (dialect == Dialect.OTHER && POSTGRES_START.matcher(sample).lookingAt()) {
-            dialect = Dialect.POSTGRES;
+        if (dialect == CommandFramer.Dialect.MYSQL) {
+            return MYSQL_EXECUTE.matcher(sample).lookingAt()
+                    ? "execute"
+                    : skipSessionStatements(findName(MYSQL_QUERY, sample), sample);
         }
-        String name = switch (dialect) {
-            case POSTGRES -> readPostgresKeyword(sample);
-            case MYSQL -> MYSQL_EXECUTE.matcher(sample).lookingAt() ? "execute" : findName(MYSQL_QUERY, sample);
-            case OTHER -> Objects.requireNonNullElse(findName(COMMAND, sample), UNKNOWN);
-        };
-        Set<String> sessionNames = dialect == Dialect.OTHER ? SESSION_COMMANDS : SESSION_STATEMENTS;
-        if (name == null || !sessionNames.contains(name)) {
-            return name;
+        String name = Objects.requireNonNullElse(findName(COMMAND, sample), UNKNOWN);
+        return SESSION_COMMANDS.contains(name) ? null : name;
+    }
+
+    /** A query that starts with session statements is named by its first other statement. */
+    private static @Nullable String skipSessionStatements(@Nullable String keyword, String sample) {
+        if (keyword == null || !SESSION_STATEMENTS.contains(keyword)) {
+            return keyword;
         }
-        // A batch that starts with session commands is named by its first other command.
-        return (dialect == Dialect.OTHER ? LATER_RESP_COMMAND : LATER_STATEMENT)
+        return LATER_STATEMENT
                 .matcher(sample)
                 .results()
                 .map(match -> match.group(1).toLowerCase(Locale.ROOT))
-                .filter(laterName -> !sessionNames.contains(laterName))
+                .filter(laterKeyword -> !SESSION_STATEMENTS.contains(laterKeyword))
                 .findFirst()
                 .orElse(null);
     }

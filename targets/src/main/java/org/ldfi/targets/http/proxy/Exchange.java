@@ -37,7 +37,7 @@ final class Exchange {
     String upgradeSettings = "";
 
     private long requestEndNanos;
-    private @Nullable ResponsePrefix responsePrefix;
+    private @Nullable ResponseCut responseCut;
 
     Exchange(HttpRequest request, Decision decision) {
         this.request = request;
@@ -71,11 +71,10 @@ final class Exchange {
         }
     }
 
-    /** Returns the first message of the response {@code head} if {@code part} begins a second one, and otherwise null. */
-    @Nullable
-    HttpContent findFirstMessage(HttpResponse head, HttpObject part) {
-        responsePrefix = responsePrefix == null ? new ResponsePrefix() : responsePrefix;
-        return part instanceof HttpContent content ? responsePrefix.addPart(head, content.content(), isGrpc) : null;
+    /** Passes to {@code writer} what the caller gets of {@code part} before a crash, and returns whether that is due. */
+    boolean cutResponse(HttpResponse head, HttpObject part, Consumer<HttpObject> writer) {
+        responseCut = responseCut == null ? new ResponseCut(head, decision.injection(), writer) : responseCut;
+        return responseCut.addPart(part);
     }
 
     /** Returns whether a caller that has just ended its sending side is taken to wait for the response. */

@@ -1,5 +1,9 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.concurrent.TimeUnit;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -25,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class HttpRelay extends ChannelInboundHandlerAdapter {
     private static final String HTTP2_SETTINGS = "HTTP2-Settings";
     private static final byte[] NO_BODY = new byte[0];
+ /** Well above the gaps within an upload on loopback, and below the timeouts that callers commonly have. */
+ private static final long BODY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final InstanceProxy instance;
     final Channel caller;
@@ -40,6 +46,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
     private final RequestBacklog backlog = new RequestBacklog();
     private boolean isInputEndPending;
     private boolean isForwarding;
+ private long lastPartNanos;
     private @Nullable Long resetCode;
 
     private HttpRelay(InstanceProxy instance, Channel caller, Channel upstream) {
@@ -84,6 +91,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpObject part && part.decoderResult().isSuccess()) {
             backlog.parts.add(part);
+ lastPartNanos = System.nanoTime();
             return;
         }
         if (exchange == null && message instanceof HttpRequest request && ResponseRelay.isMalformed(request)) {
@@ -118,9 +126,12 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         forwardRequests();
         backlog.releaseParts();
         if (exchange != null) {
-            exchange.updateAttempt(Attempt::recordGaveUp);
-            // The instance learns of the disconnect, and the proxy cannot see the end of its handler any more.
-            exchange.updateAttempt(Attempt::recordHandlerEnd);
+            boolean isReset = isStream && caller.parent().hasAttr(InstanceProxy.IS_RESET);
+            exchange.updateAttempt(isReset ? Attempt::recordDisconnect : Attempt::recordGaveUp);
+            if (exchange.action != Injection.Action.DELAY_REQUEST) {
+                // The instance learns of the disconnect, and the proxy cannot see the end of its handler any more.
+                exchange.updateAttempt(Attempt::recordHandlerEnd);
+            }
         }
         output.releaseHeld();
         if (resetCode != null) {
@@ -185,7 +196,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         HttpRequest request = (HttpRequest) backlog.parts.element();
         byte[] body = instance.route.naming().isNamedByBody(request.method().name(), request.uri())
                         && instance.registry.isPartOfRun(request)
-                ? backlog.peekBody()
+                ? awaitBody(request)
                 : NO_BODY;
         if (body == null) {
             return false;
@@ -208,7 +219,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         if (silencingRun != null) {
             current.updateAttempt(attempt -> attempt.recordSilence(silencingRun));
         }
-        if (!current.action.hasHandler) {
+        if (!current.action.isForwarded()) {
             injector.replaceHandler(current);
         } else if (!upstream.isActive()) {
             current.isResponseEnded = true;
@@ -218,8 +229,25 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         return true;
     }
 
+    /**
+     * Returns the bytes that name {@code request}, or null while the caller is expected to send more of them. A caller
+     * that streams a body of unknown length may wait for the response first, so a pause also ends those bytes.
+     */
+    private byte @Nullable [] awaitBody(HttpRequest request) {
+        boolean isPaused = !HttpUtil.isContentLengthSet(request) && System.nanoTime() - lastPartNanos >= BODY_PAUSE_NANOS;
+        byte[] body = backlog.peekBody(Statuses.isGrpc(request.headers().get(HttpHeaderNames.CONTENT_TYPE, "")), isPaused);
+        if (body == null && HttpUtil.is100ContinueExpected(request)) {
+            lastPartNanos = System.nanoTime();
+            injector.inviteBody(request);
+        }
+        if (body == null && !HttpUtil.isContentLengthSet(request)) {
+            instance.eventLoop.schedule(this::forwardRequests, BODY_PAUSE_NANOS, TimeUnit.NANOSECONDS);
+        }
+        return body;
+    }
+
     private boolean forwardRequestPart(Exchange current) {
-        boolean isForwarded = current.action.hasHandler && upstream.isActive();
+        boolean isForwarded = current.action.isForwarded() && upstream.isActive();
         if (isForwarded && !upstream.isWritable()) {
             return false;
         }

@@ -11,8 +11,9 @@ import org.ldfi.model.FaultKind;
  * What the proxy does with one attempt.
  *
  * @param status the status with which the proxy answers in place of the instance
+ * @param messageCount how many messages of a cut response arrive, or {@link ResponseCut#HALF}
  */
-public record Injection(Action action, int status) {
+public record Injection(Action action, int status, int messageCount) {
     static final Injection NONE = of(Action.FORWARD);
 
     /** The ways in which an attempt can end. */
@@ -23,9 +24,15 @@ public record Injection(Action action, int status) {
         /** Responds in place of the instance. */
         ANSWER(false, false),
         DROP_REQUEST(false, true),
+        /** Delivers the request on another connection, after the rest of the run. The caller gets no response. */
+        DELAY_REQUEST(true, true),
         DROP_RESPONSE(true, true),
         /** Crashes the instance when the handler ends, and discards the response. */
         CRASH(true, false),
+        /** Crashes the instance after a part of its response. */
+        CUT_RESPONSE(true, false),
+        /** Resets the caller's connection when the handler ends, and discards the response. */
+        RESET_CONNECTION(true, false),
         /** Delivers the response once the caller has given up. */
         HOLD_RESPONSE(true, true),
         /** Delivers only the head of the response. */
@@ -40,12 +47,22 @@ public record Injection(Action action, int status) {
         }
 
         boolean isDrop() {
-            return this == DROP_REQUEST || this == DROP_RESPONSE;
+            return this == DROP_REQUEST || this == DELAY_REQUEST || this == DROP_RESPONSE;
+        }
+
+        /** Returns whether the request goes to the instance on the caller's own connection. */
+        boolean isForwarded() {
+            return hasHandler && this != DELAY_REQUEST;
+        }
+
+        /** Returns whether the caller loses its connection before the end of the response. */
+        boolean endsConnection() {
+            return this == CRASH || this == CUT_RESPONSE || this == RESET_CONNECTION;
         }
     }
 
     public static Injection of(Action action) {
-        return new Injection(action, FaultKind.ERROR_STATUS);
+        return new Injection(action, FaultKind.ERROR_STATUS, ResponseCut.HALF);
     }
 
     /**
@@ -68,19 +85,35 @@ public record Injection(Action action, int status) {
         if (kinds.contains(FaultKind.DROP_REQUEST)
                 || kinds.contains(FaultKind.PARTITION)
                 || kinds.contains(FaultKind.HANG)
-                || (dropsResponse && isDown)) {
+                || ((dropsResponse || kinds.contains(FaultKind.DELAY_REQUEST)) && isDown)) {
             return of(Action.DROP_REQUEST);
         } else if (isDown) {
             return of(Action.RESET);
-        } else if (status.isPresent()) {
-            return new Injection(Action.ANSWER, status.get());
+        } else if (kinds.contains(FaultKind.DELAY_REQUEST)) {
+ return of(Action.DELAY_REQUEST);
+ } else if (status.isPresent()) {
+            return new Injection(Action.ANSWER, status.get(), ResponseCut.HALF);
         } else if (dropsResponse) {
             return of(Action.DROP_RESPONSE);
         } else if (kinds.contains(FaultKind.CRASH_DURING)) {
             return of(Action.CRASH);
+        } else if (kinds.contains(FaultKind.RESET)) {
+            return of(Action.RESET_CONNECTION);
+        } else if (kinds.contains(FaultKind.CRASH_MID_RESPONSE)) {
+            return ofEarliestCut(faults);
         } else if (kinds.contains(FaultKind.DELAY_RESPONSE)) {
             return of(Action.HOLD_RESPONSE);
         }
         return kinds.contains(FaultKind.STALL_RESPONSE) ? of(Action.STALL_RESPONSE) : NONE;
+    }
+
+    private static Injection ofEarliestCut(List<Fault> faults) {
+        int messageCount = faults.stream()
+                .filter(fault -> fault.kind() == FaultKind.CRASH_MID_RESPONSE)
+                .map(Fault::getParameter)
+                .mapToInt(text -> text.equals(FaultKind.HALF_MESSAGE) ? ResponseCut.HALF : Integer.parseInt(text))
+                .min()
+                .orElseThrow();
+        return new Injection(Action.CUT_RESPONSE, FaultKind.ERROR_STATUS, messageCount);
     }
 }

@@ -1,5 +1,9 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -22,17 +26,32 @@ final class Injector {
 
     /** Begins {@code exchange}, whose request does not reach the instance. */
     void replaceHandler(Exchange exchange) {
+        if (exchange.action == Injection.Action.DELAY_REQUEST) {
+            // The proxy needs the body in order to deliver it later.
+            inviteBody(exchange.request);
+        }
         prepareOutput(exchange);
         if (exchange.action == Injection.Action.DROP_REQUEST) {
             exchange.isResponseEnded = true;
+        } else if (exchange.action == Injection.Action.DELAY_REQUEST) {
+            exchange.isResponseEnded = true;
+            exchange.updateAttempt(attempt -> new DelayedRequest(relay.instance, exchange.request, attempt).scheduleDelivery());
         } else if (exchange.action == Injection.Action.RESET) {
             writeReset(exchange);
         } else if (relay.isStream) {
             // A streaming caller may wait for the response before it ends its request.
             writeAnswer(exchange);
-        } else if (HttpUtil.is100ContinueExpected(exchange.request)) {
+        } else {
+            inviteBody(exchange.request);
+        }
+    }
+
+    /** Answers {@code Expect: 100-continue} in place of the instance, which then must not see the header. */
+    void inviteBody(HttpRequest request) {
+        if (HttpUtil.is100ContinueExpected(request)) {
+            request.headers().remove(HttpHeaderNames.EXPECT);
             relay.output.writePart(
-                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), () -> {});
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER), () -> {});
             relay.caller.flush();
         }
     }
@@ -54,11 +73,12 @@ final class Injector {
         }
     }
 
-    /** Crashes the instance if that is the injection of {@code exchange} and its handler has ended. */
-    void crashIfInjected(Exchange exchange) {
+    /** Crashes the instance or resets the connection, if that is the injection of {@code exchange} and it is due. */
+    void endConnectionIfInjected(Exchange exchange) {
         Run run = exchange.decision.run();
-        if (exchange.action == Injection.Action.CRASH && exchange.isResponseEnded && run != null) {
-            relay.instance.crashInRun(run, relay.caller);
+        if (exchange.action.endsConnection() && exchange.isResponseEnded && run != null) {
+            exchange.updateAttempt(Attempt::recordDisconnect);
+            relay.instance.endConnection(run, exchange.action, relay.caller);
         }
     }
 

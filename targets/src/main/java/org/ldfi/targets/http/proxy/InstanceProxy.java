@@ -1,5 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.handler.codec.http2.Http2StreamChannel;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -7,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import java.io.IOException;
+import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,9 +31,16 @@ final class InstanceProxy {
      */
     private static final long CLOSE_NOTICE_MS = 20;
 
+    /** Marks a connection that a fault has reset, so that the callers on its other streams are not taken to have given up. */
+    static final AttributeKey<Boolean> IS_RESET = AttributeKey.valueOf("isReset");
+
     final ProxyServer.Route route;
     final RunRegistry registry;
     final EventLoop eventLoop;
+
+    final StandingConnections standingConnections = new StandingConnections();
+    /** Whether a caller has opened a WebSocket, whose messages carry no trace id. */
+    volatile boolean hasWebSocket;
 
     private final Listener listener;
     private final Set<Channel> callers = new HashSet<>();
@@ -78,8 +88,15 @@ final class InstanceProxy {
         return applyState();
     }
 
-    /** Crashes the instance for {@code run}, in which {@code caller} has received no response. */
-    void crashInRun(Run run, Channel caller) {
+    /** Ends the connection of {@code caller}, which has no whole response, by a reset or by a crash for {@code run}. */
+    void endConnection(Run run, Injection.Action action, Channel caller) {
+        if (action == Injection.Action.RESET_CONNECTION) {
+            Channel connection = caller instanceof Http2StreamChannel ? caller.parent() : caller;
+            connection.attr(IS_RESET).set(true);
+            connection.flush();
+            Channels.reset(connection, 0);
+            return;
+        }
         run.recordCrash(route.instance());
         // The lock keeps the run from being removed between the test and the crash, which would then never be undone.
         synchronized (registry) {

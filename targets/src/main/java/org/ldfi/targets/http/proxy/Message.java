@@ -1,5 +1,9 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.buffer.ByteBuf;
+import java.util.stream.Stream;
+import org.ldfi.model.FaultKind;
+
 import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -34,11 +38,32 @@ public record Message(
 
     /** Returns the first value of the header {@code name}, or an empty string. */
     public String getHeader(String name) {
-        return headers.stream()
-                .filter(header -> header.getKey().equalsIgnoreCase(name))
+        return findValue(headers.stream(), name);
+    }
+
+    /** As {@link #getHeader}, for a field of gRPC's trailers, which a response without a body has among its headers. */
+    String getTrailer(String name) {
+        return findValue(Stream.concat(trailers.stream(), headers.stream()), name);
+    }
+
+    private static String findValue(Stream<Map.Entry<String, String>> fields, String name) {
+        return fields.filter(field -> field.getKey().equalsIgnoreCase(name))
                 .map(Map.Entry::getValue)
                 .findFirst()
                 .orElse("");
+    }
+
+    /** Returns the number of messages in the body. One that is no stream is one message, unless it is too short to be cut. */
+    public int countMessages() {
+        MessageFramer framer = BodyFramers.createFramer(createHeaders(headers));
+        int messageCount = 0;
+        if (framer != null) {
+            ByteBuf bytes = Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer());
+            while (messageCount <= FaultKind.MAX_CUT_MESSAGE_COUNT && framer.readMessage(bytes)) {
+                messageCount++;
+            }
+        }
+        return body.size() < 2 ? 0 : Math.max(1, messageCount);
     }
 
     /** Returns this response as one part that a channel can write. */

@@ -1,5 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
+import java.util.Iterator;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -17,22 +19,33 @@ import org.jspecify.annotations.Nullable;
 final class RequestBacklog {
     final Deque<HttpObject> parts = new ArrayDeque<>();
 
-    /** Returns the first MiB of the first request's body, or null while more of that is to come. */
-    byte @Nullable [] peekBody() {
-        int byteCount = 0;
+    /**
+     * Returns the first MiB of the first request's body, or null while more of that is to come.
+     *
+     * @param isGrpc whether the first message stands for the body, since a stream may go on only after a response
+     * @param acceptsPrefix whether the bytes that have arrived suffice
+     */
+    byte @Nullable [] peekBody(boolean isGrpc, boolean acceptsPrefix) {
+        MessageFramer framer = BodyFramers.createGrpcFramer();
         List<ByteBuf> contents = new ArrayList<>();
-        for (HttpObject part : parts) {
-            if (part instanceof HttpContent content) {
-                contents.add(content.content());
-                byteCount += content.content().readableBytes();
-            }
-            if (part instanceof LastHttpContent || byteCount >= MessageRecorder.MAX_BODY_BYTES) {
-                ByteBuffer body = ByteBuffer.allocate(byteCount);
-                contents.forEach(content -> body.put(content.nioBuffer()));
-                return Arrays.copyOf(body.array(), Math.min(byteCount, MessageRecorder.MAX_BODY_BYTES));
+        int byteCount = 0;
+        boolean isComplete = false;
+        for (Iterator<HttpObject> iterator = parts.iterator(); iterator.hasNext() && !isComplete; ) {
+            if (iterator.next() instanceof HttpContent part) {
+                ByteBuf content = part.content().slice();
+                boolean endsMessage = isGrpc && framer.readMessage(content);
+                int length = endsMessage ? content.readerIndex() : content.writerIndex();
+                contents.add(content.slice(0, length));
+                byteCount += length;
+                isComplete = endsMessage || part instanceof LastHttpContent || byteCount >= MessageRecorder.MAX_BODY_BYTES;
             }
         }
-        return null;
+        if (!isComplete && !acceptsPrefix) {
+            return null;
+        }
+        ByteBuffer body = ByteBuffer.allocate(byteCount);
+        contents.forEach(content -> body.put(content.nioBuffer()));
+        return Arrays.copyOf(body.array(), Math.min(byteCount, MessageRecorder.MAX_BODY_BYTES));
     }
 
     void releaseParts() {

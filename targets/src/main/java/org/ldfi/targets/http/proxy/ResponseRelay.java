@@ -49,7 +49,7 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
         boolean isCutOff = resetCode != null && !relay.isStream;
         if (!isCutOff
                 && current != null
-                && current.action.hasHandler
+                && current.action.isForwarded()
                 && !current.isResponseEnded
                 && message instanceof HttpObject part
                 && part.decoderResult().isSuccess()) {
@@ -96,14 +96,14 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
         // A stream that closes with its last frame gets no channelReadComplete.
         caller.flush();
         Exchange current = relay.exchange;
-        boolean isCutOff = current != null && current.action.hasHandler && !current.isResponseEnded;
+        boolean isCutOff = current != null && current.action.isForwarded() && !current.isResponseEnded;
         Runnable onDelivery = () -> {};
         if (current != null && isCutOff) {
             current.isResponseEnded = true;
             relay.injector.prepareOutput(current);
             current.updateAttempt(attempt -> attempt.recordHandlerEnd(Attempt.CLOSED));
             onDelivery = () -> current.updateAttempt(Attempt::recordDelivery);
-            relay.injector.crashIfInjected(current);
+            relay.injector.endConnectionIfInjected(current);
         }
         if (!relay.isStream) {
             output.endOutput(() -> closeConnection(current), onDelivery);
@@ -162,16 +162,11 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
             // run.
             head.headers().set(HttpHeaderNames.CONNECTION, "close");
         }
-        if (current.action == Injection.Action.CRASH) {
-            HttpContent firstMessage = current.findFirstMessage(head, part);
+        if (current.action.endsConnection()) {
+            current.isResponseEnded = current.cutResponse(head, part, start -> output.writePart(start, () -> {}));
             ReferenceCountUtil.release(part);
-            if (firstMessage != null) {
-                output.writePart(head, () -> {});
-                output.writePart(firstMessage, () -> {});
-                caller.flush();
-                current.isResponseEnded = true;
-            }
-            relay.injector.crashIfInjected(current);
+            caller.flush();
+            relay.injector.endConnectionIfInjected(current);
             return;
         }
         Run run = current.decision.run();
@@ -186,7 +181,10 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
             output.discardOutput(run);
         }
         if (isEnd && isUpgrade && output.isTransparent()) {
-            replaceHandlers(() -> Tunnel.connectChannels(caller, relay.upstream, Tunnel.Filter.NONE));
+            Tunnel.Filter filter = WebSocketFaults.isWebSocketUpgrade(head)
+                    ? new WebSocketFaults(relay.instance, caller)
+                    : Tunnel.Filter.NONE;
+            replaceHandlers(() -> Tunnel.connectChannels(caller, relay.upstream, filter));
         } else if (isEnd) {
             relay.forwardRequests();
         }

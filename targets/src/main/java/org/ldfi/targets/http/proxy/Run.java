@@ -260,6 +260,10 @@ public final class Run {
         return closers;
     }
 
+    synchronized boolean hasWorkingHandler() {
+        return attemptsById.values().stream().anyMatch(Attempt::isHandlerWorking);
+    }
+
     synchronized boolean isIdle() {
         return attemptsById.values().stream().noneMatch(Attempt::isOpen);
     }

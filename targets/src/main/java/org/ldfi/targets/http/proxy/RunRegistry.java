@@ -48,7 +48,8 @@ public final class RunRegistry {
     /** Returns whether a run under {@code faults} has effects, or makes calls, that carry no trace id. */
     public boolean requiresExclusiveRun(FaultSet faults) {
         return faults.countCrashes() > 0
-                || instances.stream().anyMatch(instance -> instance.route.protocol() == Protocol.TCP);
+                || !faults.collectSubjects(FaultKind.RESET).isEmpty()
+                || instances.stream().anyMatch(instance -> instance.route.protocol() == Protocol.TCP || instance.hasWebSocket);
     }
 
     /**
@@ -61,6 +62,9 @@ public final class RunRegistry {
 
     /** Begins a run whose id is the random UUID {@code runId}. An earlier run with that id must have been removed. */
     public Run beginRun(RunPlan plan, String runId) {
+        if (plan.isExclusive()) {
+            instances.forEach(instance -> instance.standingConnections.awaitReconnection());
+        }
         Run run = new Run(plan, runId);
         synchronized (this) {
             runsByKey.put(TraceContext.toKey(run.getTraceId()), run);
@@ -180,6 +184,10 @@ public final class RunRegistry {
         beginListeners.add(listener);
     }
 
+    synchronized boolean isActive(Run run) {
+        return run.equals(runsByKey.get(TraceContext.toKey(run.getTraceId())));
+    }
+
     synchronized boolean hasRuns() {
         return !runsByKey.isEmpty();
     }
@@ -248,11 +256,16 @@ public final class RunRegistry {
                 return Decision.REJECT;
             }
         }
+        // The messages of a WebSocket get their faults whether or not its handshake belongs to a run.
         if (!runsByKey.isEmpty()
-                && !route.naming().isIgnored(request.uri())
+                && !WebSocketFaults.isWebSocketUpgrade(request)
                 && contexts.stream().noneMatch(context -> outsideTraces.containsKey(context.getKey()))) {
-            // Any active run may have lost its context.
-            runsByKey.values().forEach(run -> run.recordUntracedCall(callName.get()));
+            if (route.naming().isIgnored(request.uri())) {
+                route.naming().recordBypass(request.method().name(), request.uri());
+            } else {
+                // Any active run may have lost its context.
+                runsByKey.values().forEach(run -> run.recordUntracedCall(callName.get()));
+            }
         }
         if (route.naming().isEntry()) {
             contexts.forEach(context -> rememberTrace(outsideTraces, context.getKey(), true));

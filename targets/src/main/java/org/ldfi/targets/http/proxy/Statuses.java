@@ -8,20 +8,15 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Converts between HTTP statuses and gRPC codes, by the table of {@code google.rpc.Code}. The result of a gRPC call is
- * recorded as its HTTP status, so that evidence has one vocabulary.
+ * The results of attempts, and the errors with which the proxy answers. A gRPC code is recorded as its HTTP status, so
+ * that evidence has one vocabulary.
  */
 final class Statuses {
     private static final String GRPC_STATUS = "grpc-status";
     private static final String GRPC_CONTENT_TYPE = "application/grpc";
     private static final Pattern GRPC_CONTENT_TYPES = Pattern.compile(GRPC_CONTENT_TYPE + "([+;].*)?");
-    private static final int INTERNAL_CODE = 13;
-
-    /** The index is the gRPC code, from 0 (OK) to 16 (UNAUTHENTICATED). */
-    private static final List<Integer> STATUSES_BY_CODE =
-            List.of(200, 499, 500, 400, 504, 404, 409, 403, 429, 400, 409, 400, 501, 500, 503, 500, 401);
-
-    private Statuses() {}
+    
+ private Statuses() {}
 
     static boolean isGrpc(String contentType) {
         return GRPC_CONTENT_TYPES.matcher(contentType).matches();
@@ -31,26 +26,25 @@ final class Statuses {
         return isGrpc(message.getHeader("content-type"));
     }
 
-    /** Returns the result of an attempt that got {@code response}. A gRPC code is in the trailers, or else the head. */
+    /** Returns the result of an attempt that got {@code response}. */
     static String formatResult(Message response) {
-        int status = !isGrpc(response)
-                ? response.status()
-                : Stream.concat(response.trailers().stream(), response.headers().stream())
-                        .filter(entry -> entry.getKey().equalsIgnoreCase(GRPC_STATUS))
-                        .map(entry -> convertCode(entry.getValue()))
-                        .findFirst()
-                        // A client fails a call whose response ends without a code.
-                        .orElse(response.status() == 200 ? 500 : response.status());
-        return Integer.toString(status);
+        return isGrpc(response) ? findCode(response).formatResult() : Integer.toString(response.status());
+    }
+
+    /** Returns the code that a gRPC client reports for {@code response}. */
+    static GrpcCode findCode(Message response) {
+        String code = response.getTrailer(GRPC_STATUS);
+        if (code.isEmpty()) {
+            return GrpcCode.fromPlainResponse(response.status());
+        }
+        return code.matches("[0-9]|1[0-6]") ? GrpcCode.values()[Integer.parseInt(code)] : GrpcCode.UNKNOWN;
     }
 
     /** Returns the response that fails {@code request} with {@code status}. In gRPC it is a "Trailers-Only" response. */
     static Message createError(Message request, int status) {
         String reason = HttpResponseStatus.valueOf(status).reasonPhrase();
         if (isGrpc(request)) {
-            int code = status != 500 && STATUSES_BY_CODE.contains(status)
-                    ? STATUSES_BY_CODE.indexOf(status)
-                    : INTERNAL_CODE;
+            int code = GrpcCode.fromStatus(status).ordinal();
             List<Map.Entry<String, String>> headers = List.of(
                     Map.entry("content-type", GRPC_CONTENT_TYPE),
                     Map.entry(GRPC_STATUS, Integer.toString(code)),
@@ -64,7 +58,5 @@ final class Statuses {
         return new Message("", "", status, headers, isHead ? ByteString.EMPTY : body, List.of(), true);
     }
 
-    private static int convertCode(String code) {
-        return code.matches("[0-9]|1[0-6]") ? STATUSES_BY_CODE.get(Integer.parseInt(code)) : 500;
-    }
+    
 }

@@ -1,5 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -45,6 +47,27 @@ public final class TlsIdentity {
         }
     }
 
+    /** Returns a context for HTTP/2 that accepts any certificate, for ldfi's own calls to the services under test. */
+    static SslContext createTrustingContext() {
+        try {
+            return SslContextBuilder.forClient()
+                    .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                    .endpointIdentificationAlgorithm(null)
+                    .applicationProtocolConfig(createNegotiation(ApplicationProtocolNames.HTTP_2))
+                    .build();
+        } catch (SSLException e) {
+            throw new IllegalStateException("every Java runtime provides TLS", e);
+        }
+    }
+
+    private static ApplicationProtocolConfig createNegotiation(String... protocols) {
+        return new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                protocols);
+    }
+
     SslContext getServerContext(boolean offersHttp2) {
         return (offersHttp2 ? http2 : http1).server();
     }
@@ -55,11 +78,7 @@ public final class TlsIdentity {
 
     private static Contexts createContexts(Path certificateFile, Path keyFile, String... protocols)
             throws SSLException {
-        ApplicationProtocolConfig negotiation = new ApplicationProtocolConfig(
-                ApplicationProtocolConfig.Protocol.ALPN,
-                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-                protocols);
+        ApplicationProtocolConfig negotiation = createNegotiation(protocols);
         return new Contexts(
                 SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                         .applicationProtocolConfig(negotiation)

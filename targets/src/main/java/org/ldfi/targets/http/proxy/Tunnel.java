@@ -18,9 +18,10 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
 
     /** Decides which bytes arrive. */
     interface Filter {
-        Filter NONE = (bytes, isFromCaller) -> true;
+        Filter NONE = (bytes, isFromCaller) -> bytes.readableBytes();
 
-        boolean acceptBytes(ByteBuf bytes, boolean isFromCaller);
+        /** Returns how many of the first of {@code bytes} arrive. It leaves their reader index unchanged. */
+        int countForwardedBytes(ByteBuf bytes, boolean isFromCaller);
 
         /** Notes that the caller has closed the connection, or its sending side. */
         default void handleCallerEnd() {}
@@ -44,9 +45,11 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-        if (filter.acceptBytes((ByteBuf) bytes, isFromCaller)) {
-            peer.writeAndFlush(bytes);
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        int byteCount = filter.countForwardedBytes(bytes, isFromCaller);
+        if (byteCount > 0) {
+            peer.writeAndFlush(bytes.writerIndex(bytes.readerIndex() + byteCount));
         } else {
             ReferenceCountUtil.release(bytes);
         }

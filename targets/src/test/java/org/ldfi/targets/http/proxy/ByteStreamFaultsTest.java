@@ -77,7 +77,7 @@ class ByteStreamFaultsTest {
                         "crash-during:cache.0.tcp.incr@1",
                         "drop-request:cache.0.tcp.incr@2",
                         "drop-response:cache.0.tcp.incr@2",
-                        "crash-during:cache.0.tcp.incr@2");
+                        "crash-during:cache.0.tcp.incr@2", "reset:cache.0.tcp.incr@1", "reset:cache.0.tcp.incr@2");
     }
 
     @Test
@@ -112,6 +112,26 @@ class ByteStreamFaultsTest {
         assertThat(describeCalls(fixture.endRun().getCalls()))
                 .containsExactly("cache.0.tcp.set@1=timeout/ok", "cache.0.tcp.set@2=ok/ok");
         expectEnd(caller);
+    }
+
+    @Test
+    void splitCommandKeepsItsNameAndItsLastBytesAreDropped() throws Exception {
+        fixture.beginRun("drop-request:cache.0.tcp.incr@2");
+        passText(caller, handler, COMMAND + COMMAND.substring(0, 6));
+        passText(handler, caller, ":1\r\n");
+        writeText(caller, COMMAND.substring(6));
+        caller.shutdownOutput();
+        expectEnd(handler);
+        assertThat(describeCalls(fixture.endRun().getCalls()))
+                .containsExactly("cache.0.tcp.incr@1=ok/ok", "cache.0.tcp.incr@2=timeout/null");
+    }
+
+    @Test
+    void shortCommandOfAnUnknownProtocolIsAnAttemptOnceItIsAnswered() throws Exception {
+        fixture.beginRun();
+        passText(caller, handler, "\1\2");
+        passText(handler, caller, "\3");
+        assertThat(describeCalls(fixture.endRun().getCalls())).containsExactly("cache.0.tcp@1=ok/ok");
     }
 
     @Test

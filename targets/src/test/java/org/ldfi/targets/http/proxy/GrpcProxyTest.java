@@ -1,5 +1,8 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -108,6 +111,52 @@ class GrpcProxyTest {
         assertThat(silenced.cancel(true)).isTrue();
         assertThat(describeCalls(fixture.endRun().getCalls()))
                 .containsExactly("offers.Shop.Get@1=timeout/" + handlerResult, "offers.Shop.Get@2=200/200");
+    }
+
+    @Test
+    void allCodesHaveDifferentResults() throws Exception {
+        startSystem(null);
+        fixture.beginRun();
+        callServer("a").get();
+        for (int number = 1; number < Status.Code.values().length; number++) {
+            assertThat(getStatus(callServer("code " + number)).getCode().name()).isEqualTo(GrpcCode.values()[number].name());
+        }
+        assertThat(fixture.endRun().getCalls())
+                .map(CallRecord::result)
+                .hasSize(17)
+                .doesNotHaveDuplicates()
+                .contains("409", "409 ABORTED", "500", "500 UNKNOWN");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reset:PATH", "crash-mid-response:PATH#half"})
+    void lostConnectionIsUnavailable(String fault) throws Exception {
+        startSystem(null);
+        fixture.beginRun(fault.replace("PATH", "offers.Shop.Get@1"));
+        assertThat(getStatus(callServer("abcdefgh")).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(describeCalls(fixture.endRun().getCalls())).singleElement().asString().startsWith("offers.Shop.Get@1=unavailable/");
+    }
+
+    @Test
+    void delayedRequestReachesTheServerAfterItsRetry() throws Exception {
+        startSystem(null);
+        fixture.beginRun("delay-request:offers.Shop.Get@1");
+        Future<String> delayed = callServer("a");
+        await().until(() -> !fixture.run.getRecord().getCalls().isEmpty());
+        assertThat(callServer("b").get()).isEqualTo("b");
+        delayed.cancel(true);
+        assertThat(describeCalls(fixture.endRun().getCalls()))
+                .containsExactly("offers.Shop.Get@1=timeout/200", "offers.Shop.Get@2=200/200");
+        assertThat(serverEvents).containsExactly("b", "a");
+    }
+
+    @Test
+    void streamIsNamedByItsFirstMessageWithoutAwaitingItsEnd() {
+        RequestBacklog backlog = new RequestBacklog();
+        backlog.parts.add(new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[] {0, 0, 0, 0, 2, 7})));
+        assertThat(backlog.peekBody(true, false)).isNull();
+        backlog.parts.add(new DefaultHttpContent(Unpooled.wrappedBuffer(new byte[] {8, 0, 0})));
+        assertThat(backlog.peekBody(true, false)).containsExactly(0, 0, 0, 0, 2, 7, 8);
     }
 
     @Test
@@ -248,7 +297,9 @@ class GrpcProxyTest {
         public void onCompleted() {
             if (text.equals("fail")) {
                 responses.onError(Status.NOT_FOUND.withDescription("no é").asException());
-            } else if (!text.equals("wait")) {
+            } else if (text.startsWith("code ")) {
+ responses.onError(Status.fromCodeValue(Integer.parseInt(text.substring(5))).asException());
+ } else if (!text.equals("wait")) {
                 responses.onNext(text);
                 if (text.equals("stream")) {
                     responses.onNext("second");

@@ -66,6 +66,83 @@ class Http1FaultsTest {
     }
 
     /** A child process inherits the listening socket until it has started. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            text/csv             | crash-mid-response:PATH#half | a,b;c,d;               | a,b;
+            application/x-ndjson | crash-mid-response:PATH#half | [11];[2];              | [1
+            application/x-ndjson | crash-mid-response:PATH#2    | [1];;[2];[3];          | [1];;[2];
+            text/event-stream    | crash-mid-response:PATH#2    | id:1;;:ping;;a;b;;c;;  | id:1;;:ping;;a;b;;
+            text/event-stream    | crash-during:PATH            | id:1;data:1;;id:2;;    | id:1;data:1;;
+            """)
+    void crashCutsABodyThatCameInOnePacket(String type, String fault, String body, String expectedStart) throws Exception {
+        fixture.beginRun(fault.replace("PATH", "store.a@1"));
+        writeText(caller, fixture.formatCall("/a"));
+        ProxyFixture.readContext(handler);
+        String head = "HTTP/1.1 200 OK\r\nContent-Type: " + type + "\r\nContent-Length: " + body.length() + "\r\n\r\n";
+        writeText(handler, head + body.replace(';', '\n'));
+        Sockets.expectText(caller, head + expectedStart.replace(';', '\n'));
+        Sockets.expectEnd(caller);
+        assertThatThrownBy(store::connectCaller).isInstanceOf(ConnectException.class);
+        assertThat(describeCalls(fixture.endRun().getCalls())).containsExactly("store.a@1=unavailable/200");
+    }
+
+    @Test
+    void resetFollowsTheHandlerAndLeavesTheInstanceUp() throws Exception {
+        fixture.beginRun("reset:store.a@1");
+        writeText(caller, fixture.formatCall("/a"));
+        ProxyFixture.readContext(handler);
+        writeText(handler, ProxyFixture.OK);
+        assertThatThrownBy(() -> caller.getInputStream().read()).hasMessageContaining("reset");
+        Socket retryCaller = store.connectCaller();
+        Socket retryHandler = store.acceptCaller();
+        writeText(retryCaller, fixture.formatCall("/a"));
+        ProxyFixture.readContext(retryHandler);
+        Sockets.passText(retryHandler, retryCaller, ProxyFixture.OK);
+        assertThat(describeCalls(fixture.endRun().getCalls()))
+                .containsExactly("store.a@1=unavailable/200", "store.a@2=200/200");
+    }
+
+    @Test
+    void delayedRequestArrivesOnANewConnectionAfterItsCallersHandlerHasEnded() throws Exception {
+        fixture.beginRun("delay-request:store.a@1");
+        writeText(caller, formatUpload("/a", "Content-Length: 2") + "hi");
+        caller.shutdownOutput();
+        Sockets.expectEnd(handler);
+        fixture.endStep();
+        Socket lateHandler = store.acceptCaller();
+        assertThat(ProxyFixture.readContext(lateHandler).get("tracestate")).startsWith("ldfi=");
+        Sockets.expectText(lateHandler, "hi");
+        writeText(lateHandler, ProxyFixture.OK);
+        assertThat(fixture.run.awaitIdle(Duration.ZERO, ProxyFixture.TIMEOUT)).isTrue();
+        assertThat(describeCalls(fixture.run.getRecord().getCalls())).containsExactly("store.a@1=timeout/200");
+    }
+
+    @Test
+    void callThatIsNamedByItsBodyGetsItsContinue() throws Exception {
+        fixture.beginRun();
+        writeText(caller, formatUpload("/by-body", "Content-Length: 2\r\nExpect: 100-continue"));
+        assertThat(Sockets.readHead(caller)).isEqualTo("HTTP/1.1 100 Continue\r\n\r\n");
+        writeText(caller, "hi");
+        assertThat(ProxyFixture.readContext(handler)).doesNotContainKey("Expect");
+        Sockets.expectText(handler, "hi");
+        Sockets.passText(handler, caller, ProxyFixture.OK);
+        assertThat(describeCalls(fixture.endRun().getCalls())).containsExactly("store.by-bodyhi@1=200/200");
+    }
+
+    @Test
+    void callThatIsNamedByItsBodyIsForwardedWhileItsCallerAwaitsTheResponse() throws Exception {
+        fixture.beginRun();
+        writeText(caller, formatUpload("/by-body", "Transfer-Encoding: chunked") + "2\r\nhi\r\n");
+        ProxyFixture.readContext(handler);
+        Sockets.expectText(handler, "2\r\nhi\r\n");
+        Sockets.passText(handler, caller, ProxyFixture.OK);
+        assertThat(describeCalls(fixture.endRun().getCalls())).containsExactly("store.by-bodyhi@1=200/200");
+    }
+
+    private String formatUpload(String target, String headers) {
+        return fixture.formatCall(target).replace("GET", "POST").replace("\r\n\r\n", "\r\n" + headers + "\r\n\r\n");
+    }
+
     @Test
     void crashRefusesAndRecoversWhileOtherThreadsStartProcesses() throws Exception {
         ExecutorService executor = Executors.newCachedThreadPool();

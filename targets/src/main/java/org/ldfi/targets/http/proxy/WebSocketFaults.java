@@ -1,0 +1,37 @@
+package org.ldfi.targets.http.proxy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessage;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.InjectionPoints;
+
+import io.netty.handler.codec.http.HttpHeaderValues;
+
+/** Makes each data message of a WebSocket an attempt. The protocol does not pair requests with replies, so neither does this. */
+final class WebSocketFaults extends ConnectionFaults {
+    private final WebSocketFramer callerFramer = new WebSocketFramer();
+    private final WebSocketFramer instanceFramer = new WebSocketFramer();
+
+    WebSocketFaults(InstanceProxy instance, Channel caller) {
+        super(instance, caller);
+        instance.hasWebSocket = true;
+    }
+
+    static boolean isWebSocketUpgrade(HttpMessage head) {
+        return head.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
+    }
+
+    @Override
+    int readBytes(ByteBuf bytes, boolean isFromCaller, @Nullable Run run) {
+        WebSocketFramer framer = isFromCaller ? callerFramer : instanceFramer;
+        String callName = InjectionPoints.formatWebSocketName(instance.route.instance(), isFromCaller);
+        for (int startIndex = 0; framer.readMessage(bytes); startIndex = bytes.readerIndex()) {
+            if (!applyInjection(beginAttempt(run, callName, framer.takeSample()), isFromCaller)) {
+                return startIndex;
+            }
+        }
+        return bytes.writerIndex();
+    }
+}
