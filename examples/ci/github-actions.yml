@@ -1,5 +1,5 @@
-# A nightly campaign. Copy this file to .github/workflows/ in a repository that holds mesh.yaml, and the unpacked
-# release archive as tools/ldfi.
+# A nightly campaign. Copy this file to .github/workflows/ in a repository that holds your services with their
+# services.yaml, and the unpacked release archive as tools/ldfi. Install what their start commands need before the campaign.
 name: fault-injection
 
 on:
@@ -27,7 +27,10 @@ jobs:
           restore-keys: ldfi-
 
       - name: Run the campaign
-        run: PATH="$PWD/tools/ldfi/bin:$PATH" tools/ldfi/examples/ci/nightly.sh nights mesh.yaml --max-duration 5h
+        run: PATH="$PWD/tools/ldfi/bin:$PATH" tools/ldfi/examples/ci/nightly.sh nights --services services.yaml --max-faults 2 --max-duration 5h
+        env:
+          # For a request that sends ${env.API_TOKEN}. The reports do not hold its value.
+          API_TOKEN: ${{ secrets.API_TOKEN }}
 
       # A finding fails the step above, and its results are the ones to keep.
       - name: Publish the summary, and keep only the latest night

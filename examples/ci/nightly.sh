@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Runs tonight's campaign and compares it with the last finished one. The exit code is that of `ldfi run`.
 #
+#   nightly.sh RESULTS_DIRECTORY --services FILE [option of ldfi run]...
 #   nightly.sh RESULTS_DIRECTORY MESH [option of ldfi run]...
 #
-# From cron: 0 22 * * * /opt/ldfi/examples/ci/nightly.sh /var/lib/ldfi /etc/ldfi/mesh.yaml --max-duration 8h
+# From cron: 0 22 * * * /opt/ldfi/examples/ci/nightly.sh /var/lib/ldfi --services /etc/ldfi/services.yaml --max-duration 8h
 set -euo pipefail
 
 results_directory=$1

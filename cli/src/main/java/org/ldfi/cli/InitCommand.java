@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.importer.Importer;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "init", description = "Write a commented services file or mesh file to start from.")
 final class InitCommand extends Subcommand {
-    private static final int MAX_PRINTED_TASK_COUNT = 40;
+    private static final int MAX_PRINTED_ITEM_COUNT = 40;
 
     @Parameters(
             arity = "0..1",
@@ -60,17 +61,22 @@ final class InitCommand extends Subcommand {
         createFile(output, new ByteArrayInputStream(result.text().getBytes(UTF_8)));
         result.extraFiles().forEach((path, text) -> {
             createFile(path, new ByteArrayInputStream(text.getBytes(UTF_8)));
-            getOut().println("Wrote " + path + ", which connects the containers to ldfi's proxies.");
+            getOut().println("Wrote " + path + ".");
         });
+        printList(result.notes());
         getOut().println("Wrote " + output + " with " + Formats.formatCount(result.serviceCount(), "service")
                 + ". Still to do, each marked TODO in the file:");
-        result.tasks().stream().limit(MAX_PRINTED_TASK_COUNT).forEach(task -> getOut().println("  - " + task));
-        if (result.tasks().size() > MAX_PRINTED_TASK_COUNT) {
-            getOut().println("  - and " + (result.tasks().size() - MAX_PRINTED_TASK_COUNT) + " more");
-        }
+        printList(result.tasks());
         getOut().println("Then check what ldfi sees of one request:");
         getOut().println("  " + Formats.getProgramName() + " validate --services " + Formats.quotePath(output)
                 + " --list-points");
+    }
+
+    private void printList(List<String> items) {
+        items.stream().limit(MAX_PRINTED_ITEM_COUNT).forEach(item -> getOut().println("  - " + item));
+        if (items.size() > MAX_PRINTED_ITEM_COUNT) {
+            getOut().println("  - and " + (items.size() - MAX_PRINTED_ITEM_COUNT) + " more");
+        }
     }
 
     private static void createFile(Path output, InputStream content) {

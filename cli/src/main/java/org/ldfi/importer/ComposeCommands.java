@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.joining;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.ldfi.report.text.Formats;
@@ -20,6 +22,14 @@ import org.ldfi.report.text.Formats;
  * @param output the services file, in whose directory the commands run
  */
 record ComposeCommands(Path source, Path output) {
+    private static final Pattern DEFAULT_NAME = Pattern.compile("(docker-)?compose\\.ya?ml");
+    /** Compose applies the first of these that exists, whichever of the default names the main file has. */
+    private static final List<String> DEFAULT_OVERRIDE_NAMES = List.of(
+            "compose.override.yml",
+            "compose.override.yaml",
+            "docker-compose.override.yml",
+            "docker-compose.override.yaml");
+
     /** Returns the path of the draft's {@link ComposeOverride}. */
     Path getOverridePath() {
         return replaceExtension(output, ".compose.yaml");
@@ -27,8 +37,14 @@ record ComposeCommands(Path source, Path output) {
 
     /** Returns the override file that a plain {@code docker compose up} would apply, and that {@code -f} would omit. */
     Optional<Path> findUserOverride() {
-        return Stream.of(".override.yaml", ".override.yml")
-                .map(extension -> replaceExtension(source, extension))
+        Stream<Path> defaultOverrides =
+                DEFAULT_NAME.matcher(String.valueOf(source.getFileName())).matches()
+                        ? DEFAULT_OVERRIDE_NAMES.stream().map(source::resolveSibling)
+                        : Stream.empty();
+        return Stream.concat(
+                        defaultOverrides,
+                        Stream.of(".override.yaml", ".override.yml")
+                                .map(extension -> replaceExtension(source, extension)))
                 .filter(Files::isRegularFile)
                 .findFirst();
     }

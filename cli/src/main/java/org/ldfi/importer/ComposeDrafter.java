@@ -11,9 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.apache.commons.lang3.math.NumberUtils;
 import org.ldfi.importer.ComposeFile.Port;
 import org.ldfi.importer.ComposeFile.Service;
 import org.ldfi.model.InputException;
@@ -24,7 +21,6 @@ import org.ldfi.model.InputException;
  */
 final class ComposeDrafter {
     private static final int FIRST_FREE_PORT = 9001;
-    private static final Pattern HEALTH_URL = Pattern.compile("http://[\\w.]++(?::(\\d{1,5}))?(/[^\\s'\"|;&]*+)");
 
     private final Map<String, Service> servicesByHostName = new HashMap<>();
     private final Map<String, List<ComposeAddress>> addressesByCaller = new HashMap<>();
@@ -37,6 +33,8 @@ final class ComposeDrafter {
     private final Set<Integer> upstreamPorts = new HashSet<>();
     private final Map<String, Integer> listenPortsByService = new LinkedHashMap<>();
     private int nextPort = FIRST_FREE_PORT;
+    /** Whether the file does not show who calls some service, so that any container may need to reach its proxy. */
+    private boolean hasUnknownCallers;
 
     private final ComposeOverride override = new ComposeOverride();
     private final String overrideName;
@@ -45,7 +43,8 @@ final class ComposeDrafter {
         this.overrideName = overrideName;
     }
 
-    static Draft createDraft(ComposeFile file, ComposeCommands commands) {
+    /** {@code hasRemovals} says whether the user's override file removes definitions, which {@code file} still has. */
+    static Draft createDraft(ComposeFile file, ComposeCommands commands, boolean hasRemovals) {
         String sourceName = commands.source().toString();
         ComposeDrafter drafter =
                 new ComposeDrafter(String.valueOf(commands.getOverridePath().getFileName()));
@@ -67,30 +66,57 @@ final class ComposeDrafter {
         ServiceNames names = new ServiceNames(drafter.listenPortsByService.keySet(), sourceName);
         Service entry = drafter.chooseEntry(proxied, sourceName);
 
+        drafter.calledNames.add(entry.name());
+        drafter.hasUnknownCallers = !drafter.calledNames.containsAll(drafter.listenPortsByService.keySet());
         List<Draft.Service> services = proxied.stream()
                 .map(service -> drafter.createService(service, names))
                 .toList();
-        List<String> notes = new ArrayList<>(List.of("The proxies listen on " + ComposeOverride.HOST_ADDRESS
-                + ", where containers reach the host by default. 'ip address show docker0' prints yours."));
-        file.services().stream()
+        List<String> tasks = new ArrayList<>();
+        if (file.isPartial() || hasRemovals) {
+            tasks.add("'include', 'extends', 'env_file' and the tags !reset and !override were not read."
+                    + " If they affect ports or addresses, import the output of 'docker compose config' instead.");
+        }
+        started.stream()
                 .filter(service -> !drafter.listenPortsByService.containsKey(service.name()))
-                .forEach(service -> notes.add(service.name() + " gets no faults: " + describeOmission(service) + "."));
+                .forEach(service -> drafter.addPortlessService(service, tasks));
         return new Draft(
-                commands.formatCommands(file.services().stream()
-                        .anyMatch(service -> service.image().isEmpty())),
+                commands.formatCommands(file.services().stream().anyMatch(Service::isBuilt)),
                 services,
                 new Draft.Request(
                         names.getName(entry.name()),
                         "GET",
                         "/",
                         "Check the service, and set the method and path of the request to test."),
-                notes,
-                file.isPartial() || commands.findUserOverride().isPresent()
-                        ? List.of(
-                                "Ports and addresses in 'include', 'extends', 'env_file' or an override file were not read."
-                                        + " If they hold any, import the output of 'docker compose config' instead.")
-                        : List.of(),
+                drafter.listNotes(file, commands),
+                tasks,
                 Map.of(commands.getOverridePath(), drafter.override.formatFile()));
+    }
+
+    /** A worker needs no proxy, but its calls must go through those of its callees. */
+    private void addPortlessService(Service service, List<String> tasks) {
+        List<String> serviceTasks =
+                new ArrayList<>(List.of("It has no port and no caller in the Compose file, so it gets no"
+                        + " proxy. If another service calls it, add its port to 'expose' there, and draft again."));
+        redirectCalls(service, serviceTasks);
+        serviceTasks.forEach(task -> tasks.add(service.name() + ": " + task));
+    }
+
+    private List<String> listNotes(ComposeFile file, ComposeCommands commands) {
+        List<String> notes = new ArrayList<>();
+        commands.findUserOverride()
+                .ifPresent(path -> notes.add(path.getFileName() + " was read too, as Compose reads it."));
+        notes.add(
+                override.getRedirectedCallers().isEmpty()
+                        ? overrideName + " redirects no call, since no variable holds an address that can be copied."
+                                + " A call gets no faults until you send it to its proxy."
+                        : overrideName + " redirects the addresses in the variables of "
+                                + String.join(", ", override.getRedirectedCallers()) + ", and no other calls.");
+        notes.add("The proxies listen on " + ComposeOverride.HOST_ADDRESS
+                + ", where containers reach the host by default. 'ip address show docker0' prints yours.");
+        file.services().stream()
+                .filter(service -> !listenPortsByService.containsKey(service.name()))
+                .forEach(service -> notes.add(service.name() + " gets no faults: " + describeOmission(service) + "."));
+        return notes;
     }
 
     private static String describeOmission(Service service) {
@@ -121,19 +147,26 @@ final class ComposeDrafter {
         calledNames.addAll(callees);
     }
 
-    /** Returns the port that callers name, or else the image's default port, or else the first that the file lists. */
+    /** Returns the port that callers name, or else a listed one that is known to serve, or else the first that is listed. */
     private Optional<Port> findPort(Service service) {
-        int calledPort = calledPortsByService.getOrDefault(service.name(), 0);
-        int containerPort = calledPort > 0
-                ? calledPort
-                : KnownSoftware.findTcpPort(service.image()).orElse(0);
+        int containerPort = findServingPort(service);
         return service.ports().stream()
                 .filter(port -> port.containerPort() == containerPort)
                 .findFirst()
-                .or(() -> calledPort > 0
+                .or(() -> calledPortsByService.getOrDefault(service.name(), 0) > 0
                         ? Optional.empty()
                         : service.ports().stream().findFirst())
                 .or(() -> containerPort > 0 ? Optional.of(new Port(containerPort, 0, "")) : Optional.empty());
+    }
+
+    /** Returns the port that callers name, or else the image's default port, or else that of the health check, or else 0. */
+    private int findServingPort(Service service) {
+        int calledPort = calledPortsByService.getOrDefault(service.name(), 0);
+        return calledPort > 0
+                ? calledPort
+                : KnownSoftware.findTcpPort(service)
+                        .or(() -> ComposeHealthCheck.findEndpoint(service).map(ComposeHealthCheck::port))
+                        .orElse(0);
     }
 
     private int allocatePort() {
@@ -146,11 +179,11 @@ final class ComposeDrafter {
     /** Prefers a service that is published, that nothing calls, that is named like a gateway, and that has the most callees. */
     private Service chooseEntry(List<Service> services, String sourceName) {
         return services.stream()
-                .filter(service -> KnownSoftware.findTcpPort(service.image()).isEmpty())
+                .filter(service -> KnownSoftware.findTcpPort(service).isEmpty())
                 .max(Comparator.comparing((Service service) -> service.usesHostNetwork()
                                 || service.ports().stream().anyMatch(port -> port.hostPort() > 0))
                         .thenComparing(service -> !calledNames.contains(service.name()))
-                        .thenComparing(service -> KnownSoftware.isGateway(service.name()))
+                        .thenComparing(service -> KnownSoftware.isGateway(service))
                         .thenComparing(service -> getCallees(service).size()))
                 .orElseThrow(() -> new InputException(sourceName
                         + ": no service can take the client's HTTP request: each is a database, a broker or a monitoring tool, or has no port."
@@ -189,7 +222,9 @@ final class ComposeDrafter {
         Set<String> calleesWithoutAddress = new TreeSet<>(getCallees(caller));
         // Docker refuses extra_hosts for a container that shares the network of another.
         String host = caller.usesContainerNetwork() ? ComposeOverride.HOST_ADDRESS : ComposeOverride.HOST_NAME;
-        if (!calleesWithoutAddress.isEmpty() && !caller.usesContainerNetwork()) {
+        boolean mayCall = !calleesWithoutAddress.isEmpty()
+                || (hasUnknownCallers && KnownSoftware.findTcpPort(caller).isEmpty());
+        if (mayCall && !caller.usesContainerNetwork()) {
             override.addHostName(caller.name());
         }
         for (ComposeAddress address : addressesByCaller.getOrDefault(caller.name(), List.of())) {
@@ -220,27 +255,41 @@ final class ComposeDrafter {
         instance.put("listen", ComposeOverride.HOST_ADDRESS + ":" + listenPortsByService.get(service.name()));
         instance.put("upstream", chooseUpstream(service, port, tasks));
         redirectCalls(service, tasks);
-
+        if (!calledNames.contains(service.name())) {
+            tasks.add("The Compose file does not show who calls it. Send those calls to " + ComposeOverride.HOST_NAME
+                    + ":" + listenPortsByService.get(service.name()) + ", or it gets no faults.");
+        }
         Map<String, Object> settings = new LinkedHashMap<>();
         settings.put("instances", List.of(instance));
-        Matcher healthUrl = HEALTH_URL.matcher(service.healthCheck());
-        if (KnownSoftware.findTcpPort(service.image()).isPresent()) {
+
+        if (KnownSoftware.findTcpPort(service).isPresent()) {
             settings.put("protocol", "tcp");
+            if (service.isBuilt()) {
+                tasks.add("Its name suggests a database or a broker. If it speaks HTTP, delete 'protocol'.");
+            }
             if (service.hasVolumes()) {
                 tasks.add(
                         "Its volumes survive a restart. If the request changes their data, add a 'reset' command that restores it.");
             }
-        } else if (healthUrl.find() && NumberUtils.toInt(healthUrl.group(1), 80) == port.containerPort()) {
-            UrlPaths.findPath(healthUrl.group(2)).ifPresent(path -> settings.put("ready", path));
+        } else {
+            ComposeHealthCheck.findEndpoint(service)
+                    .filter(endpoint -> endpoint.port() == port.containerPort())
+                    .flatMap(ComposeHealthCheck::ready)
+                    .ifPresent(ready -> settings.put("ready", ready));
         }
         if (!settings.containsKey("protocol") && !settings.containsKey("ready")) {
             // Docker accepts connections on a published port before the container listens.
-            tasks.add("Add 'ready: PATH', with a path that answers 2xx once it has started.");
+            tasks.add(
+                    "Add 'ready: PATH', with a path that answers 2xx once it has started, or 'ready: grpc' for a gRPC server.");
         }
-        long portCount =
-                service.ports().stream().map(Port::containerPort).distinct().count();
-        List<String> notes = portCount > 1
-                ? List.of("It has " + portCount + " ports. Only calls to " + port.containerPort() + " get faults.")
+        List<Integer> ports =
+                service.ports().stream().map(Port::containerPort).distinct().toList();
+        if (ports.size() > 1 && port.containerPort() != findServingPort(service)) {
+            tasks.add("Nothing shows which of its ports " + ports
+                    + " is called, so the first was chosen. If that is wrong, correct 'upstream'.");
+        }
+        List<String> notes = ports.size() > 1
+                ? List.of("It has " + ports.size() + " ports. Only calls to " + port.containerPort() + " get faults.")
                 : List.of();
         return new Draft.Service(names.getName(service.name()), settings, notes, tasks);
     }

@@ -11,7 +11,8 @@ import java.util.Set;
  */
 record ComposeFile(List<Service> services, boolean isPartial) {
     /**
-     * @param image without its tag; empty if the service is built from source
+     * @param image without its tag; empty if the file names none
+     * @param isBuilt whether the image is built from source
      * @param hostNames the names under which other containers reach it
      * @param healthCheck the command of its health check, or the empty string
      * @param hasProfile whether it starts only with a profile
@@ -20,6 +21,7 @@ record ComposeFile(List<Service> services, boolean isPartial) {
     record Service(
             String name,
             String image,
+            boolean isBuilt,
             Set<String> hostNames,
             List<Port> ports,
             Map<String, String> environment,

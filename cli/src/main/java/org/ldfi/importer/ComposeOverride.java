@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.common.FlowStyle;
@@ -34,8 +36,13 @@ final class ComposeOverride {
         getKeys(service).put("environment", variables);
     }
 
+    /** Returns the names of the services of which a variable is redirected. */
+    SortedSet<String> getRedirectedCallers() {
+        return new TreeSet<>(variablesByService.keySet());
+    }
+
     String formatFile() {
-        return "# A Compose override file that sends the calls between containers through ldfi's proxies.\n"
+        return "# A Compose override file that publishes ports for ldfi's proxies, and holds the addresses that are redirected to them.\n"
                 + new Dump(DumpSettings.builder()
                                 .setDefaultFlowStyle(FlowStyle.BLOCK)
                                 .build())

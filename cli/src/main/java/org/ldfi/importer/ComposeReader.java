@@ -1,6 +1,7 @@
 package org.ldfi.importer;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,10 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.math.NumberUtils;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.importer.ComposeFile.Port;
 import org.ldfi.meshfile.YamlNode;
 
@@ -31,67 +34,100 @@ final class ComposeReader {
         this.variables = variables;
     }
 
-    static ComposeFile readFile(YamlNode root, ComposeVariables variables) {
+    /** Reads {@code root} with {@code override} on top: a later value replaces an earlier one, and collections are united. */
+    static ComposeFile readFile(YamlNode root, @Nullable YamlNode override, ComposeVariables variables) {
         if (root.entries() == null || root.findValue("services") == null) {
             throw root.createError("the file has no 'services' key; " + Importer.EXPECTED_FORMATS
                     + ". For a Compose file that only includes others, import the output of 'docker compose config'");
         }
-        Map<String, YamlNode.Entry> entries = root.getValue("services").asMapping();
-        ServiceNames.checkCount(entries.size(), root.sourceName());
-        if (root.getValue("services").expandedSize() > MAX_VALUE_COUNT) {
-            throw root.createError("'services' exceeds the limit of " + MAX_VALUE_COUNT + " values, aliases expanded");
+        List<YamlNode> files =
+                Stream.of(root, override).filter(Objects::nonNull).toList();
+        Map<String, List<YamlNode>> layersByService = new LinkedHashMap<>();
+        for (YamlNode services : findValues(files, "services")) {
+            ServiceNames.checkCount(services.asMapping().size(), services.sourceName());
+            if (services.expandedSize() > MAX_VALUE_COUNT) {
+                throw services.createError(
+                        "'services' exceeds the limit of " + MAX_VALUE_COUNT + " values, aliases expanded");
+            }
+            services.asMapping()
+                    .forEach((name, entry) -> layersByService
+                            .computeIfAbsent(name, key -> new ArrayList<>())
+                            .add(entry.value()));
         }
         ComposeReader reader = new ComposeReader(variables);
         return new ComposeFile(
-                entries.entrySet().stream()
-                        .map(entry -> reader.readService(
-                                entry.getKey(), entry.getValue().value()))
+                layersByService.entrySet().stream()
+                        .map(entry -> reader.readService(entry.getKey(), entry.getValue()))
                         .toList(),
-                root.findValue("include") != null
-                        || entries.values().stream()
-                                .anyMatch(entry -> entry.value().findValue("extends") != null
-                                        || entry.value().findValue("env_file") != null));
+                !findValues(files, "include").isEmpty()
+                        || layersByService.values().stream()
+                                .anyMatch(layers -> !findValues(layers, "extends")
+                                                .isEmpty()
+                                        || !findValues(layers, "env_file").isEmpty()));
     }
 
-    private ComposeFile.Service readService(String name, YamlNode node) {
-        Set<String> hostNames =
-                new LinkedHashSet<>(List.of(name, readText(node, "container_name"), readText(node, "hostname")));
-        YamlNode networks = node.findValue("networks");
-        if (networks != null && networks.entries() != null) {
-            networks.asMapping().values().stream()
-                    .filter(network -> network.value().entries() != null)
-                    .flatMap(network -> network.value().readList("aliases").stream())
-                    .forEach(alias -> hostNames.add(variables.expandText(alias.asString())));
-        }
+    /** {@code layers} holds the service's definition in each file. */
+    private ComposeFile.Service readService(String name, List<YamlNode> layers) {
+        Set<String> hostNames = new LinkedHashSet<>(
+                List.of(name, readLastText(layers, "container_name"), readLastText(layers, "hostname")));
+        List<YamlNode> networks = findValues(layers, "networks").stream()
+                .filter(node -> node.entries() != null)
+                .flatMap(node -> node.asMapping().values().stream().map(YamlNode.Entry::value))
+                .filter(network -> network.entries() != null)
+                .toList();
+        listItems(networks, "aliases").forEach(alias -> hostNames.add(variables.expandText(alias.asString())));
         hostNames.remove("");
         Set<String> dependencies =
-                new LinkedHashSet<>(node.readOrDefault("depends_on", this::readMapping, Map.<String, String>of())
-                        .keySet());
+                new LinkedHashSet<>(mergeMappings(layers, "depends_on").keySet());
         Map<String, String> linkedServicesByAlias = new TreeMap<>();
-        node.readList("links").stream()
+        listItems(layers, "links").stream()
                 .map(link -> variables.expandText(link.asString()))
                 .forEach(link -> linkedServicesByAlias.put(
                         link.substring(link.indexOf(':') + 1), StringUtils.substringBefore(link, ":")));
         dependencies.addAll(linkedServicesByAlias.values());
         List<Port> ports = new ArrayList<>();
-        String networkMode = readText(node, "network_mode");
         for (String key : List.of("ports", "expose")) {
-            node.readList(key).forEach(port -> readPort(port).ifPresent(ports::add));
+            listItems(layers, key).forEach(port -> readPort(port).ifPresent(ports::add));
         }
-        String replicas = node.readOrDefault("deploy", deploy -> readText(deploy, "replicas"), "");
+        String replicas = readLastText(findValues(layers, "deploy"), "replicas");
         return new ComposeFile.Service(
                 name,
-                node.findValue("build") == null ? readText(node, "image").replaceAll("@.*|:[^/:@]*+(?=@|$)", "") : "",
+                readLastText(layers, "image").replaceAll("@.*|:[^/:@]*+(?=@|$)", ""),
+                !findValues(layers, "build").isEmpty(),
                 hostNames,
                 ports,
-                node.readOrDefault("environment", this::readMapping, Map.of()),
+                mergeMappings(layers, "environment"),
                 dependencies,
                 linkedServicesByAlias,
-                node.readOrDefault("healthcheck", check -> check.readOrDefault("test", this::readCommand, ""), ""),
-                NumberUtils.toInt(replicas.isEmpty() ? readText(node, "scale") : replicas, 1),
-                !node.readList("profiles").isEmpty(),
-                !node.readList("volumes").isEmpty(),
-                networkMode);
+                findValues(findValues(layers, "healthcheck"), "test").stream()
+                        .map(this::readCommand)
+                        .reduce("", (earlier, later) -> later),
+                NumberUtils.toInt(replicas.isEmpty() ? readLastText(layers, "scale") : replicas, 1),
+                !listItems(layers, "profiles").isEmpty(),
+                !listItems(layers, "volumes").isEmpty(),
+                readLastText(layers, "network_mode"));
+    }
+
+    private static List<YamlNode> findValues(List<YamlNode> layers, String key) {
+        return layers.stream()
+                .map(layer -> layer.findValue(key))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static List<YamlNode> listItems(List<YamlNode> layers, String key) {
+        return layers.stream().flatMap(layer -> layer.readList(key).stream()).toList();
+    }
+
+    private String readLastText(List<YamlNode> layers, String key) {
+        return variables.expandText(
+                findValues(layers, key).stream().map(YamlNode::asString).reduce("", (earlier, later) -> later));
+    }
+
+    private Map<String, String> mergeMappings(List<YamlNode> layers, String key) {
+        Map<String, String> values = new TreeMap<>();
+        findValues(layers, key).forEach(node -> values.putAll(readMapping(node)));
+        return values;
     }
 
     /** Returns nothing for a port that is not TCP, or whose number is in a variable that is not set. */
@@ -146,6 +182,6 @@ final class ComposeReader {
     }
 
     private String readText(YamlNode parent, String key) {
-        return variables.expandText(parent.readOrDefault(key, YamlNode::asString, ""));
+        return readLastText(List.of(parent), key);
     }
 }

@@ -37,7 +37,13 @@ final class DraftWriter {
         draft.services().forEach(writer::addService);
         writer.addRequest(draft.request());
         return new Importer.Result(
-                String.join("\n", writer.lines) + "\n", draft.services().size(), writer.tasks, draft.extraFiles());
+                String.join("\n", writer.lines) + "\n",
+                draft.services().size(),
+                draft.notes().stream()
+                        .map(note -> UNPRINTABLE.matcher(note).replaceAll(" "))
+                        .toList(),
+                writer.tasks,
+                draft.extraFiles());
     }
 
     private void addService(Draft.Service service) {

@@ -4,8 +4,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.ldfi.meshfile.TextFile;
+import org.ldfi.meshfile.YamlNode;
 import org.ldfi.meshfile.YamlTreeBuilder;
 import org.ldfi.model.InputException;
 import tools.jackson.core.JacksonException;
@@ -26,12 +28,17 @@ public final class Importer {
     /** Bounds the memory for a file of tiny values. Real traces without whitespace reach it at about 30 MiB. */
     private static final long MAX_TOKEN_COUNT = 4_000_000;
 
+    /** The tags with which an override file removes definitions. The tree of a YAML file does not keep tags. */
+    private static final Pattern REMOVAL_TAG = Pattern.compile(": +!(reset|override)\\b");
+
     /**
      * @param text the services file
+     * @param notes what the user should know, such as the services that get no faults
      * @param tasks what the user must still do; each is also a comment in {@code text}
      * @param extraFiles the text of each further file that the services file needs
      */
-    public record Result(String text, int serviceCount, List<String> tasks, Map<Path, String> extraFiles) {}
+    public record Result(
+            String text, int serviceCount, List<String> notes, List<String> tasks, Map<Path, String> extraFiles) {}
 
     private Importer() {}
 
@@ -50,10 +57,21 @@ public final class Importer {
                 return DraftWriter.writeDraft(TraceDrafter.createDraft(spans, sourceName), "the traces in " + fileName);
             }
         }
-        ComposeFile composeFile = ComposeReader.readFile(
-                YamlTreeBuilder.parse(text, sourceName), ComposeVariables.load(source, environment));
+        ComposeCommands commands = new ComposeCommands(source, output);
+        YamlNode root = YamlTreeBuilder.parse(text, sourceName);
+        String overrideText = commands.findUserOverride().map(TextFile::read).orElse("");
+        // A project's template of an override file often has every line commented out.
+        YamlNode override = overrideText
+                        .lines()
+                        .allMatch(line -> line.isBlank() || line.strip().startsWith("#"))
+                ? null
+                : YamlTreeBuilder.parse(
+                        overrideText, commands.findUserOverride().orElseThrow().toString());
+        ComposeFile composeFile = ComposeReader.readFile(root, override, ComposeVariables.load(source, environment));
         return DraftWriter.writeDraft(
-                ComposeDrafter.createDraft(composeFile, new ComposeCommands(source, output)), fileName);
+                ComposeDrafter.createDraft(
+                        composeFile, commands, REMOVAL_TAG.matcher(overrideText).find()),
+                fileName);
     }
 
     /** Adds the spans of each JSON value in {@code text}. Returns false if the text is a Compose file in JSON instead. */

@@ -37,8 +37,23 @@ final class KnownSoftware {
     private static final Set<String> COMPANION_WORDS =
             Set.of("admin", "commander", "connect", "exporter", "express", "insight", "rest", "ui");
 
-    private static final Set<String> GATEWAY_WORDS =
-            Set.of("envoy", "frontend", "gateway", "haproxy", "ingress", "nginx", "proxy", "traefik", "web");
+    private static final Set<String> GATEWAY_WORDS = Set.of(
+            "dashboard",
+            "envoy",
+            "frontend",
+            "gateway",
+            "haproxy",
+            "ingress",
+            "nginx",
+            "portal",
+            "proxy",
+            "traefik",
+            "ui",
+            "web",
+            "webapp");
+
+    /** Words that may follow the name of a database in that of its service. */
+    private static final Set<String> SERVER_WORDS = Set.of("", "database", "db", "server");
 
     private KnownSoftware() {}
 
@@ -49,13 +64,34 @@ final class KnownSoftware {
                 : splitWords(name).filter(TCP_PORTS::containsKey).findFirst().map(TCP_PORTS::get);
     }
 
+    /**
+     * As {@link #findTcpPort(String)}. A service that is built from source, such as {@code redis-worker}, may only use
+     * the server in its name. It is taken to be that server if its name or its image ends with the server's.
+     */
+    static Optional<Integer> findTcpPort(ComposeFile.Service service) {
+        if (!service.isBuilt()) {
+            return findTcpPort(service.image());
+        }
+        return Stream.of(service.name(), service.image())
+                .flatMap(name ->
+                        splitWords(name)
+                                .filter(word -> !SERVER_WORDS.contains(word))
+                                .reduce((earlier, later) -> later)
+                                .stream())
+                .filter(TCP_PORTS::containsKey)
+                .findFirst()
+                .map(TCP_PORTS::get);
+    }
+
     static boolean isMonitoringTool(ComposeFile.Service service) {
-        String name = service.image().isEmpty() ? service.name() : service.image();
+        String name = service.isBuilt() || service.image().isEmpty() ? service.name() : service.image();
         return name.contains("opentelemetry-collector") || splitWords(name).anyMatch(MONITORING_WORDS::contains);
     }
 
-    static boolean isGateway(String name) {
-        return splitWords(name).anyMatch(GATEWAY_WORDS::contains);
+    /** The web front end of a database is none. */
+    static boolean isGateway(ComposeFile.Service service) {
+        return splitWords(service.name()).anyMatch(GATEWAY_WORDS::contains)
+                && splitWords(service.name() + " " + service.image()).noneMatch(TCP_PORTS::containsKey);
     }
 
     private static Stream<String> splitWords(String name) {

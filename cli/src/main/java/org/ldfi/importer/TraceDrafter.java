@@ -23,18 +23,34 @@ final class TraceDrafter {
     private static final Set<String> HTTP_METHODS = Set.of("GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS");
     private static final String[] STORE_KEYS = {"db.system.name", "db.system", "db.type", "messaging.system"};
 
+    /** The tags of a call to a database, which many libraries set without the span's kind or the database's type. */
+    private static final String[] DATABASE_KEYS = {
+        "db.system.name",
+        "db.system",
+        "db.type",
+        "db.query.text",
+        "db.statement",
+        "db.instance",
+        "sql.query",
+        "jdbc.query",
+        "jdbc.query[0]"
+    };
+    /** These run in the process of their caller. */
+    private static final Set<String> EMBEDDED_DATABASES = Set.of("derby", "h2", "h2database", "hsqldb", "sqlite");
+
     /** What the traces show of one service. */
     private static final class Observed {
         final Set<String> callees = new TreeSet<>();
         final Set<String> instances = new HashSet<>();
         final Set<String> routes = new TreeSet<>();
         boolean hasSpans;
+        boolean hasServerSpans;
         boolean isCalled;
         boolean isStore;
         boolean isConsumer;
 
         boolean usesTcp() {
-            return isStore && !hasSpans;
+            return isStore && !hasServerSpans;
         }
     }
 
@@ -90,6 +106,10 @@ final class TraceDrafter {
         service.hasSpans = true;
         service.isConsumer |= span.kind() == Kind.CONSUMER;
         service.isCalled |= span.kind() == Kind.SERVER;
+        service.hasServerSpans |= span.kind() == Kind.SERVER;
+        // Some callers record their queries under the name of the database, as if it were a traced service.
+        service.isStore |= span.kind() == Kind.CLIENT
+                && KnownSoftware.findTcpPort(span.service()).isPresent();
         if (!span.instance().isEmpty()) {
             service.instances.add(span.instance());
         }
@@ -100,25 +120,39 @@ final class TraceDrafter {
         if (parent != null && !parent.isMessaging() && !span.isMessaging()) {
             addCall(parent.service(), span.service(), false);
         }
+        boolean isQuery = isQuery(span);
         boolean hasTracedCallee = trace.getChildren(span).stream()
-                .anyMatch(child ->
-                        child.kind() != Kind.INTERNAL || !child.service().equals(span.service()));
-        if (span.isMessaging() || (span.kind() == Kind.CLIENT && !hasTracedCallee)) {
-            String store = span.findTag(STORE_KEYS);
-            String peer = span.findTag(
-                    "service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname");
-            String callee = peer.isEmpty() || (!store.isEmpty() && peer.matches("localhost|[\\d.]+")) ? store : peer;
-            boolean isStore = span.isMessaging()
-                    || !store.isEmpty()
-                    || !span.findTag("sql.query").isEmpty()
-                    || KnownSoftware.findTcpPort(callee).isPresent();
-            addCall(
-                    span.service(),
-                    callee,
-                    isStore
-                            && span.findTag("http.request.method", "http.method")
-                                    .isEmpty());
+                .anyMatch(child -> !child.service().equals(span.service())
+                        || isQuery(child)
+                        || (child.kind() != Kind.INTERNAL && !isQuery));
+        if (span.isMessaging() || ((span.kind() == Kind.CLIENT || isQuery) && !hasTracedCallee)) {
+            addUntracedCall(span);
         }
+    }
+
+    private static boolean isQuery(TraceSpan span) {
+        return span.kind() != Kind.SERVER && !span.findTag(DATABASE_KEYS).isEmpty();
+    }
+
+    /** Adds the callee that only {@code span} shows. */
+    private void addUntracedCall(TraceSpan span) {
+        String store = span.findTag(STORE_KEYS);
+        String peer =
+                span.findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname");
+        if (peer.isEmpty() && EMBEDDED_DATABASES.contains(store)) {
+            return;
+        }
+        String type = store.isEmpty() && isQuery(span) ? "database" : store;
+        String callee = peer.isEmpty() || (!type.isEmpty() && peer.matches("localhost|[\\d.]+")) ? type : peer;
+        boolean isStore = span.isMessaging()
+                || !type.isEmpty()
+                || KnownSoftware.findTcpPort(callee).isPresent();
+        boolean usesTcp =
+                isStore && span.findTag("http.request.method", "http.method").isEmpty();
+        if (callee.equals(span.service())) {
+            getService(callee).isStore |= usesTcp;
+        }
+        addCall(span.service(), callee, usesTcp);
     }
 
     private void addCall(String caller, String callee, boolean isStore) {
@@ -167,6 +201,16 @@ final class TraceDrafter {
     }
 
     private static Draft.Request createRequest(TraceSpan entry, ServiceNames names) {
+        Optional<String> grpcPath = entry.findTag("rpc.system").equals("grpc")
+                ? UrlPaths.findPath("/" + entry.findTag("rpc.service") + "/" + entry.findTag("rpc.method"))
+                : Optional.empty();
+        if (grpcPath.isPresent()) {
+            return new Draft.Request(
+                    names.getName(entry.service()),
+                    "POST",
+                    grpcPath.get(),
+                    "This gRPC call began the largest trace. Add 'grpc_descriptors: FILE', and its message in JSON as 'body'.");
+        }
         String method = entry.findTag("http.request.method", "http.method").toUpperCase(Locale.ROOT);
         Optional<String> path = UrlPaths.findPath(
                 entry.findTag("url.path", "http.target", "http.path", "url.full", "http.url", "http.uri"));

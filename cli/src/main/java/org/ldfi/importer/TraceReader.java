@@ -20,6 +20,7 @@ import org.apache.commons.lang3.StringUtils;
 import org.ldfi.importer.TraceSpan.Kind;
 import org.ldfi.model.InputException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 import zipkin2.Endpoint;
 import zipkin2.Span;
 import zipkin2.codec.SpanBytesDecoder;
@@ -66,7 +67,9 @@ final class TraceReader {
     private static List<TraceSpan> readOtlp(JsonNode json, String location) {
         ResourceSpans.Builder resourceSpans = ResourceSpans.newBuilder();
         try {
-            JsonFormat.parser().ignoringUnknownFields().merge(json.toString(), resourceSpans);
+            JsonFormat.parser()
+                    .ignoringUnknownFields()
+                    .merge(renameScopeSpans(json).toString(), resourceSpans);
         } catch (InvalidProtocolBufferException e) {
             throw createError(location, "OTLP", e);
         }
@@ -83,6 +86,19 @@ final class TraceReader {
                         TraceSpan.findValue(resource, INSTANCE_KEYS),
                         convertAttributes(span.getAttributesList())))
                 .toList();
+    }
+
+    /** Before OTLP 0.15, and so in the responses of Tempo 1, {@code scopeSpans} had another name. */
+    private static JsonNode renameScopeSpans(JsonNode resourceSpans) {
+        for (String oldName : List.of("instrumentationLibrarySpans", "instrumentation_library_spans")) {
+            if (resourceSpans instanceof ObjectNode object
+                    && object.has(oldName)
+                    && !object.has("scopeSpans")
+                    && !object.has("scope_spans")) {
+                object.set("scopeSpans", object.remove(oldName));
+            }
+        }
+        return resourceSpans;
     }
 
     /** OTLP writes ids as case-insensitive hexadecimal, which Protobuf's parser takes for Base64. This undoes that. */

@@ -155,6 +155,110 @@ class ImporterTest {
     }
 
     @Test
+    void overrideFileWithTheOtherDefaultNameIsMerged() throws IOException {
+        Files.writeString(directory.resolve("docker-compose.override.yml"), """
+                services:
+                  web: {ports: ['8080:80'], environment: ['API_URL=http://api:81']}
+                  cache: {image: redis}
+                """);
+        Path source = Files.writeString(directory.resolve("compose.yaml"), """
+                services:
+                  web: {image: shop/web, environment: {API_URL: 'http://api:82', CACHE_ADDR: 'cache:6379'}}
+                  api: {image: shop/api}
+                """);
+        Importer.Result result = Importer.importFile(source, directory.resolve("services.yaml"), Map.of());
+
+        assertThat(result.text())
+                .contains("-f compose.yaml -f docker-compose.override.yml -f", "upstream: 8080", "protocol: tcp");
+        assertThat(String.join("", result.extraFiles().values())).contains(":81\n", "CACHE_ADDR: host.docker.internal");
+        assertThat(result.notes()).anyMatch(note -> note.contains("redirects the addresses in the variables of web,"));
+    }
+
+    @Test
+    void builtDatabaseIsRecognizedAndAGuessedPortIsATask() throws IOException {
+        Importer.Result result = importText("""
+                services:
+                  redis-reader: {build: ., ports: ['80:80'], depends_on: [store, mysql, registry]}
+                  store: {build: ./store, image: 'shop/mongodb-server:1'}
+                  mysql: {build: ./mysql}
+                  registry: {image: shop/registry, ports: ['8300:8300', '8500:8500']}
+                """);
+
+        assertThat(result.text().split("protocol: tcp")).hasSize(3);
+        assertThat(result.text()).contains("service: redis-reader");
+        assertThat(result.tasks()).anyMatch(task -> task.matches("registry: .*ports \\[8300, 8500].*"));
+    }
+
+    @Test
+    void healthCheckGivesThePortAndEveryServiceWithoutACallerIsATask() throws IOException {
+        Importer.Result result = importText("""
+                services:
+                  gateway: {ports: ['80:80']}
+                  basket: {healthcheck: {test: [CMD, curl, -f, 'http://localhost:7000/up']}}
+                  quotes: {healthcheck: {test: [CMD, /bin/grpc_health_probe, '-addr=:7001']}}
+                  mailer: {environment: {BASKET_URL: 'http://basket:7000'}, healthcheck: {test: 'curl http://basket:7000/up'}}
+                """);
+
+        assertThat(result.text()).contains("ready: /up", "ready: grpc");
+        assertThat(String.join("", result.extraFiles().values()))
+                .contains(":7000\n", ":7001\n", "BASKET_URL: http://host.docker.internal:9002");
+        assertThat(String.join("\n", result.tasks()))
+                .contains("mailer: It has no port", "quotes: The Compose file does not show who calls it");
+        Drafts.assertValidOnceCompleted(result);
+    }
+
+    @Test
+    void commandSaysThatNothingWasRedirectedAndWhatWasLeftOut() throws IOException {
+        Path source = Files.writeString(directory.resolve("compose.yaml"), """
+                services:
+                  admin-ui: {image: shop/ui, ports: ['80:80']}
+                  kafka-ui: {image: tools/kafka-ui, ports: ['81:80'], depends_on: [db]}
+                  vouchers: {image: shop/vouchers, ports: ['82:80'], depends_on: [db]}
+                  db: {image: mysql}
+                  grafana: {image: grafana/grafana}
+                """);
+        Path output = directory.resolve("services.yaml");
+
+        assertThat(runLdfi("init", "--from", source, output)
+                        .assertExitCode(ExitCode.OK)
+                        .out())
+                .contains("redirects no call", "grafana gets no faults", "vouchers: The Compose file does not show");
+        assertThat(output).content().contains("service: admin-ui");
+    }
+
+    @Test
+    void tempoTraceGivesItsDatabasesAndItsGrpcEntry() throws IOException {
+        Importer.Result result = importText("""
+                {"batches": [{"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "cart"}}]},
+                  "instrumentationLibrarySpans": [{"spans": [
+                    {"traceId": "AQ==", "spanId": "AQ==", "kind": "SPAN_KIND_SERVER", "attributes": [
+                      {"key": "rpc.system", "value": {"stringValue": "grpc"}},
+                      {"key": "rpc.service", "value": {"stringValue": "shop.Cart"}}, {"key": "rpc.method", "value": {"stringValue": "Add"}}]},
+                    {"traceId": "AQ==", "spanId": "Ag==", "parentSpanId": "AQ==", "attributes": [{"key": "db.system", "value": {"stringValue": "mongodb"}}]},
+                    {"traceId": "AQ==", "spanId": "Aw==", "parentSpanId": "AQ==", "attributes": [{"key": "db.statement", "value": {"stringValue": "SELECT 1"}}]},
+                    {"traceId": "AQ==", "spanId": "BA==", "parentSpanId": "AQ==", "attributes": [{"key": "db.system", "value": {"stringValue": "sqlite"}}]}]}]},
+                 {"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "redis"}}]},
+                  "instrumentationLibrarySpans": [{"spans": [{"traceId": "AQ==", "spanId": "BQ==", "parentSpanId": "AQ==", "kind": "SPAN_KIND_CLIENT"}]}]}]}
+                """);
+
+        assertThat(Drafts.removeComments(result.text())).isEqualTo("""
+                version: 1
+                services:
+                  cart:
+                  database:
+                    protocol: tcp
+                  mongodb:
+                    protocol: tcp
+                  redis:
+                    protocol: tcp
+                request:
+                  service: cart
+                  method: POST
+                  path: /shop.Cart/Add
+                """);
+    }
+
+    @Test
     void jaegerLinkIsNotAParentAndDefaultServiceNameIsNotAService() throws IOException {
         Importer.Result result = importText("""
                 {"spans": [

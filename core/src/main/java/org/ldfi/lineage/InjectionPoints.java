@@ -97,7 +97,8 @@ public final class InjectionPoints {
                 }
             }
             case CRASH_DURING -> {
-                if (!isWebSocketMessage(attempt.node(), rpc, true) && attempt.node().getChildren().stream().anyMatch(handler -> !isTruncated(handler))) {
+                if (!isWebSocketMessage(attempt.node(), rpc, true)
+                        && attempt.node().getChildren().stream().anyMatch(handler -> !isTruncated(handler))) {
                     visitor.accept(path);
                 }
             }
@@ -146,7 +147,9 @@ public final class InjectionPoints {
 
     /** A byte stream has no statuses and no response headers. */
     private static boolean isByteStream(TraceNode attempt, SpanKind.Rpc rpc) {
-        return attempt.getName().startsWith(formatByteStreamName(rpc.instance())) || isWebSocketMessage(attempt, rpc, true) || isWebSocketMessage(attempt, rpc, false);
+        return attempt.getName().startsWith(formatByteStreamName(rpc.instance()))
+                || isWebSocketMessage(attempt, rpc, true)
+                || isWebSocketMessage(attempt, rpc, false);
     }
 
     /**

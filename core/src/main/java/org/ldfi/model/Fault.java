@@ -13,7 +13,8 @@ public record Fault(FaultKind kind, String subject) implements Comparable<Fault>
         }
         if (fault.kind == FaultKind.CRASH_MID_RESPONSE
                 && !fault.getParameter().matches("[1-9][0-9]{0,8}|" + FaultKind.HALF_MESSAGE)) {
-            throw new InputException("malformed fault id '" + id + "'; expected PATH#half, or PATH#COUNT with a count from 1");
+            throw new InputException(
+                    "malformed fault id '" + id + "'; expected PATH#half, or PATH#COUNT with a count from 1");
         }
         return fault;
     }

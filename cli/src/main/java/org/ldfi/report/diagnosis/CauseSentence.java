@@ -1,13 +1,12 @@
 package org.ldfi.report.diagnosis;
 
-import org.ldfi.model.FaultKind;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;

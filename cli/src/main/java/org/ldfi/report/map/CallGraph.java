@@ -57,7 +57,10 @@ public final class CallGraph {
                     ERROR,
                     STATUS,
                     DELAY_RESPONSE,
-                    STALL_RESPONSE, CRASH_MID_RESPONSE, DELAY_REQUEST, RESET ->
+                    STALL_RESPONSE,
+                    CRASH_MID_RESPONSE,
+                    DELAY_REQUEST,
+                    RESET ->
                 Optional.ofNullable(callsByCallPath.get(toCallPath(CallSite.getAttemptPath(fault))))
                         .map(CallSite::toService);
         };

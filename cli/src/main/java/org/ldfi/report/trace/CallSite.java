@@ -33,7 +33,10 @@ public record CallSite(String path, String callerInstance, String instance) {
                     ERROR,
                     STATUS,
                     DELAY_RESPONSE,
-                    STALL_RESPONSE, CRASH_MID_RESPONSE, DELAY_REQUEST, RESET -> path;
+                    STALL_RESPONSE,
+                    CRASH_MID_RESPONSE,
+                    DELAY_REQUEST,
+                    RESET -> path;
         };
     }
 

@@ -86,7 +86,8 @@ final class Behaviours {
     /** A late, stalled or cut response has the result of a lost one, but is another input to the caller. */
     private static String describeDelays(Call call, Observation observation) {
         return observation.firedFaults().faults().stream()
-                .filter(fault -> fault.getLocation().equals(call.path()) && PARTIAL_RESPONSE_KINDS.contains(fault.kind()))
+                .filter(fault ->
+                        fault.getLocation().equals(call.path()) && PARTIAL_RESPONSE_KINDS.contains(fault.kind()))
                 .map(fault -> fault.kind() + fault.getParameter())
                 .toList()
                 .toString();
@@ -96,7 +97,10 @@ final class Behaviours {
     static SortedSet<String> findDownInstances(Observation observation) {
         SortedSet<String> instances = new TreeSet<>(observation.faults().collectSubjects(FaultKind.CRASH));
         instances.addAll(observation.faults().collectSubjects(FaultKind.OUTAGE));
-        Set<String> paths = observation.faults().faults().stream().filter(fault -> fault.kind().isMidRunCrash()).map(Fault::getLocation).collect(Collectors.toSet());
+        Set<String> paths = observation.faults().faults().stream()
+                .filter(fault -> fault.kind().isMidRunCrash())
+                .map(Fault::getLocation)
+                .collect(Collectors.toSet());
         observation
                 .streamCalls()
                 .filter(call -> paths.contains(call.path()))

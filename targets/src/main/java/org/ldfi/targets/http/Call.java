@@ -27,7 +27,9 @@ record Call(
         long endNanos,
         long handlerEndNanos,
         String request,
-        String response, int responseMessageCount, List<Call> children) {
+        String response,
+        int responseMessageCount,
+        List<Call> children) {
 
     static Call of(CallRecord record) {
         Message response = record.response();
@@ -45,7 +47,7 @@ record Call(
                         + MessageMasks.maskBody(record.request().body().toByteArray()),
                 response == null ? "" : MessageMasks.maskBody(response.body().toByteArray()),
                 response == null ? 0 : response.countMessages(),
- record.children().stream().map(Call::of).toList());
+                record.children().stream().map(Call::of).toList());
     }
 
     /** Returns the last segment of the path: the call's name and the attempt's number. */
@@ -75,7 +77,9 @@ record Call(
                 endNanos,
                 handlerEndNanos,
                 request,
-                response, responseMessageCount, remainingChildren);
+                response,
+                responseMessageCount,
+                remainingChildren);
     }
 
     String getRequestBody() {

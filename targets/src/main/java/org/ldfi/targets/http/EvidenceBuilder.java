@@ -71,7 +71,10 @@ final class EvidenceBuilder {
                 NANOSECONDS.toMillis(call.startNanos()),
                 NANOSECONDS.toMillis(call.handlerEndNanos()),
                 result,
-                childCount, 0, InjectionPoints.formatMessagesGroup(call.responseMessageCount()), kind));
+                childCount,
+                0,
+                InjectionPoints.formatMessagesGroup(call.responseMessageCount()),
+                kind));
         refusedByName.forEach((attemptName, site) -> spans.add(new Span(
                 spans.size(),
                 id,

@@ -1,7 +1,14 @@
 package org.ldfi.targets.http;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.Descriptors.MethodDescriptor;
+import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.TypeRegistry;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,14 +23,6 @@ import org.ldfi.meshfile.YamlNode;
 import org.ldfi.targets.http.proxy.GrpcClient;
 import tools.jackson.databind.json.JsonMapper;
 
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
-import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
-import com.google.protobuf.Descriptors.DescriptorValidationException;
-import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.Descriptors.MethodDescriptor;
-import com.google.protobuf.DynamicMessage;
-import com.google.protobuf.TypeRegistry;
-
 /** Converts the messages of one gRPC method from and to their JSON form, in which the services file and checks have them. */
 record GrpcMethod(MethodDescriptor descriptor, TypeRegistry types) {
     /**
@@ -36,7 +35,8 @@ record GrpcMethod(MethodDescriptor descriptor, TypeRegistry types) {
         Map<String, FileDescriptor> filesByName = new HashMap<>();
         String remedy = "; create it with 'protoc --include_imports --descriptor_set_out=FILE'";
         try {
-            for (FileDescriptorProto proto : FileDescriptorSet.parseFrom(Files.readAllBytes(file)).getFileList()) {
+            for (FileDescriptorProto proto :
+                    FileDescriptorSet.parseFrom(Files.readAllBytes(file)).getFileList()) {
                 FileDescriptor[] imports = proto.getDependencyList().stream()
                         .map(filesByName::get)
                         .filter(Objects::nonNull)
@@ -52,8 +52,8 @@ record GrpcMethod(MethodDescriptor descriptor, TypeRegistry types) {
             types.add(descriptor.getMessageTypes());
             descriptor.getServices().stream()
                     .flatMap(service -> service.getMethods().stream())
-                    .forEach(method ->
-                            methodsByPath.put("/" + method.getService().getFullName() + "/" + method.getName(), method));
+                    .forEach(method -> methodsByPath.put(
+                            "/" + method.getService().getFullName() + "/" + method.getName(), method));
         }
         MethodDescriptor method = methodsByPath.get(path);
         if (method == null) {

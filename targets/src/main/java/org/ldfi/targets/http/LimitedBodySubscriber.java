@@ -1,7 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.proxy.GrpcClient;
-
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -10,6 +8,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.LimitExceededException;
+import org.ldfi.targets.http.proxy.GrpcClient;
 
 /** Fails a response whose body exceeds {@link #MAX_BODY_BYTES}. The JDK has such a subscriber from version 25 on. */
 final class LimitedBodySubscriber<T> implements HttpResponse.BodySubscriber<T> {

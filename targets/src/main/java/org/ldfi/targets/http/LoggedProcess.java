@@ -1,7 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.proxy.Secrets;
-
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.ldfi.targets.external.ProcessTable;
 import org.ldfi.targets.external.ProcessTree;
+import org.ldfi.targets.http.proxy.Secrets;
 
 /**
  * A command of the services file, whose output goes to a file. The file is emptied whenever it grows too large; a pipe
@@ -88,7 +87,8 @@ record LoggedProcess(String label, ProcessTree tree, Path logFile, Future<?> tru
             long startPosition = Math.max(0, channel.size() - byteCount);
             InputStream input = Channels.newInputStream(channel.position(startPosition));
             String text = new String(input.readNBytes(byteCount), StandardCharsets.UTF_8);
-            return Secrets.maskSecretsFrom(text, startPosition == 0 ? 0 : Secrets.getMaxEncodedLength()).strip();
+            return Secrets.maskSecretsFrom(text, startPosition == 0 ? 0 : Secrets.getMaxEncodedLength())
+                    .strip();
         }
     }
 

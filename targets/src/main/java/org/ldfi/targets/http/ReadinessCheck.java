@@ -2,10 +2,14 @@ package org.ldfi.targets.http;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -17,13 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.targets.http.proxy.GrpcClient;
-
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpClient;
-import com.google.protobuf.UnknownFieldSet;
 import org.ldfi.targets.http.Deployment.Instance;
+import org.ldfi.targets.http.proxy.GrpcClient;
 
 /** Tells whether the instances of one copy of the system are ready, by the {@code ready} key of their services. Thread-safe. */
 final class ReadinessCheck {
@@ -63,7 +62,8 @@ final class ReadinessCheck {
      * @param onListening receives the instance if it accepts connections
      */
     @Nullable
-    String findObstacle(Instance instance, Duration elapsed, Consumer<Instance> onListening) throws InterruptedException {
+    String findObstacle(Instance instance, Duration elapsed, Consumer<Instance> onListening)
+            throws InterruptedException {
         ServicesFile.Readiness readiness = instance.service().readiness();
         if (readiness.port() == ServicesFile.PortUse.NONE) {
             return null;
@@ -88,13 +88,16 @@ final class ReadinessCheck {
         try {
             // The timeout ends with the response's head, so the body is not awaited.
             HttpResponse<InputStream> response = client.send(
-                    HttpRequest.newBuilder(uri).timeout(PROBE_TIMEOUT).build(), HttpResponse.BodyHandlers.ofInputStream());
+                    HttpRequest.newBuilder(uri).timeout(PROBE_TIMEOUT).build(),
+                    HttpResponse.BodyHandlers.ofInputStream());
             response.body().close();
             return response.statusCode() / 100 == 2
                     ? null
-                    : "it listens, but answers " + uri.getRawPath() + " with status " + response.statusCode() + "; correct 'ready'";
+                    : "it listens, but answers " + uri.getRawPath() + " with status " + response.statusCode()
+                            + "; correct 'ready'";
         } catch (IOException e) {
-            return "it listens, but does not answer " + uri.getRawPath() + " in HTTP/1.1; for a gRPC server, write 'ready: grpc'";
+            return "it listens, but does not answer " + uri.getRawPath()
+                    + " in HTTP/1.1; for a gRPC server, write 'ready: grpc'";
         }
     }
 
@@ -110,7 +113,8 @@ final class ReadinessCheck {
                             .contains(SERVING);
             return isServing || response.codeName().equals("UNIMPLEMENTED")
                     ? null
-                    : "it listens, but its gRPC health check gives " + response.codeName() + " without the status SERVING; correct the service";
+                    : "it listens, but its gRPC health check gives " + response.codeName()
+                            + " without the status SERVING; correct the service";
         } catch (ExecutionException | TimeoutException | InvalidProtocolBufferException e) {
             return "it listens, but does not answer the gRPC health check in HTTP/2; correct 'ready' or 'tls'";
         } finally {

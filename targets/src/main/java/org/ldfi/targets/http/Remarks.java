@@ -1,11 +1,10 @@
 package org.ldfi.targets.http;
 
-import java.util.function.Function;
-
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,8 +72,12 @@ final class Remarks {
                         : "only the first " + name
                                 + " command of a run and its retries got faults, since the others have no known order");
         Stream<String> ignored = bed.names.listIgnoredCalls().stream()
-                .map(call -> "not tested: the calls to " + call + " that came without trace context got no faults, since 'ignore' lists them");
-        return Stream.of(background, unnumbered, ignored).flatMap(Function.identity()).map(Remarks::createRemark).toList();
+                .map(call -> "not tested: the calls to " + call
+                        + " that came without trace context got no faults, since 'ignore' lists them");
+        return Stream.of(background, unnumbered, ignored)
+                .flatMap(Function.identity())
+                .map(Remarks::createRemark)
+                .toList();
     }
 
     static Remark createRemark(String text) {

@@ -1,30 +1,29 @@
 package org.ldfi.targets.http;
 
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import org.ldfi.targets.http.proxy.Secrets;
-
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.nio.file.InvalidPathException;
-import java.util.function.BiFunction;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.meshfile.YamlNode;
 import org.ldfi.model.Experiment;
+import org.ldfi.targets.http.proxy.Secrets;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -45,7 +44,8 @@ record RequestTemplate(
         Map<String, String> headers,
         String body,
         Duration timeout,
-        Map<String, JsonPointer> savedFields, @Nullable Path grpcDescriptors) {
+        Map<String, JsonPointer> savedFields,
+        @Nullable Path grpcDescriptors) {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{([^}]*)}");
     private static final String ATTRIBUTE_PREFIX = "request.";
     private static final String SAVED_PREFIX = "saved.";
@@ -91,8 +91,9 @@ record RequestTemplate(
                 headers,
                 node.readOrDefault("body", value -> readTemplate(value, knownNames), ""),
                 Duration.ofMillis(node.readInteger("timeout_ms", 1, ServicesReader.MAX_TIME_MS, 30_000)),
-                savedFields, grpcDescriptors);
- template.fillRequest("http://localhost", name -> "x");
+                savedFields,
+                grpcDescriptors);
+        template.fillRequest("http://localhost", name -> "x");
         template.registerSecrets();
         return template;
     }
@@ -117,7 +118,8 @@ record RequestTemplate(
 
     private static JsonPointer readPointer(YamlNode node) {
         if (!node.asString().isEmpty() && !node.asString().startsWith("/")) {
-            throw node.createError("'" + node.asString() + "' must be a JSON pointer, such as /order/id, or '' for the whole response");
+            throw node.createError("'" + node.asString()
+                    + "' must be a JSON pointer, such as /order/id, or '' for the whole response");
         }
         return JsonPointer.compile(node.asString());
     }
@@ -139,9 +141,12 @@ record RequestTemplate(
 
     private static String readTemplate(YamlNode node, Set<String> knownNames) {
         for (MatchResult match : PLACEHOLDER.matcher(node.asString()).results().toList()) {
-            if (!knownNames.contains(match.group(1)) && !match.group(1).startsWith(ATTRIBUTE_PREFIX) && !match.group(1).startsWith(ENVIRONMENT_PREFIX)) {
-                throw node.createError("unknown placeholder '" + match.group()
-                        + "'; expected ${run_id}, ${seed}, ${request.NAME}, ${env.NAME}, or ${saved.NAME} of an earlier step");
+            if (!knownNames.contains(match.group(1))
+                    && !match.group(1).startsWith(ATTRIBUTE_PREFIX)
+                    && !match.group(1).startsWith(ENVIRONMENT_PREFIX)) {
+                throw node.createError(
+                        "unknown placeholder '" + match.group()
+                                + "'; expected ${run_id}, ${seed}, ${request.NAME}, ${env.NAME}, or ${saved.NAME} of an earlier step");
             }
         }
         return node.asString();
@@ -166,8 +171,7 @@ record RequestTemplate(
     }
 
     /** Fills in the placeholders. {@code savedValues} holds the saved fields of all earlier steps. */
-    FilledRequest buildRequest(
-            String baseUrl, Experiment experiment, String runId, Map<String, String> savedValues) {
+    FilledRequest buildRequest(String baseUrl, Experiment experiment, String runId, Map<String, String> savedValues) {
         return fillRequest(baseUrl, name -> switch (name) {
             case "run_id" -> runId;
             case "seed" -> Long.toString(experiment.seed());
@@ -219,12 +223,15 @@ record RequestTemplate(
         if (grpcDescriptors == null && !contentType.contains("json")) {
             return contentType.contains("urlencoded") ? escapeUrl(value) : value;
         }
-        String precedingText = JSON_ESCAPE.matcher(body.substring(0, placeholder.start())).replaceAll("");
-        boolean isInString = precedingText.chars().filter(character -> character == '"').count() % 2 == 1;
+        String precedingText =
+                JSON_ESCAPE.matcher(body.substring(0, placeholder.start())).replaceAll("");
+        boolean isInString =
+                precedingText.chars().filter(character -> character == '"').count() % 2 == 1;
         return isInString || !placeholder.group(1).startsWith(SAVED_PREFIX) ? escapeJson(value) : value;
     }
 
-    private static String fillText(String template, UnaryOperator<String> values, BiFunction<MatchResult, String, String> escaper) {
+    private static String fillText(
+            String template, UnaryOperator<String> values, BiFunction<MatchResult, String, String> escaper) {
         return PLACEHOLDER
                 .matcher(template)
                 .replaceAll(match -> Matcher.quoteReplacement(escaper.apply(match, values.apply(match.group(1)))));

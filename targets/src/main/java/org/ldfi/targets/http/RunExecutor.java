@@ -366,6 +366,8 @@ final class RunExecutor {
                 exchange.durationNanos(),
                 exchange.durationNanos(),
                 "",
-                bodies, 0, exchange.record().getCalls().stream().map(Call::of).toList());
+                bodies,
+                0,
+                exchange.record().getCalls().stream().map(Call::of).toList());
     }
 }

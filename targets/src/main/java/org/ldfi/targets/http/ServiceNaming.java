@@ -1,13 +1,12 @@
 package org.ldfi.targets.http;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.ServicesFile.ProxyRules;
@@ -27,7 +26,7 @@ final class ServiceNaming implements CallNaming {
     private final List<PathGlob> routes;
     private final List<PathGlob> ignoredPaths;
     private final List<PathGlob> readyPaths;
- private final CallNames names;
+    private final CallNames names;
 
     /** In a glob, {@code *} matches within one path segment; the query is disregarded. */
     private record PathGlob(String text, Pattern pattern) {
@@ -44,8 +43,10 @@ final class ServiceNaming implements CallNaming {
         this.isNamedByBody = rules.isNamedByBody();
         this.routes = rules.routes().stream().map(PathGlob::compile).toList();
         this.ignoredPaths = rules.ignoredPaths().stream().map(PathGlob::compile).toList();
-        this.readyPaths = Stream.ofNullable(instance.service().readiness().path()).map(PathGlob::compile).toList();
- this.names = names;
+        this.readyPaths = Stream.ofNullable(instance.service().readiness().path())
+                .map(PathGlob::compile)
+                .toList();
+        this.names = names;
     }
 
     @Override
@@ -59,17 +60,17 @@ final class ServiceNaming implements CallNaming {
     }
 
     private boolean isHealthCheck(String target) {
-        return HEALTH_CHECK.matcher(target).matches()
-                || findGlob(readyPaths, target) != null;
+        return HEALTH_CHECK.matcher(target).matches() || findGlob(readyPaths, target) != null;
     }
 
-    
     @Override
     public void recordBypass(String method, String target) {
         if (method.isEmpty()) {
             names.recordBypass(instance.name(), null);
         } else if (!isHealthCheck(target)) {
-            names.recordBypass(instance.name(), Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
+            names.recordBypass(
+                    instance.name(),
+                    Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
         }
     }
 

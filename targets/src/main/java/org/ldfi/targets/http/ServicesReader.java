@@ -134,10 +134,11 @@ public final class ServicesReader {
                 readInstances(key, node, hasProxy),
                 readCommand(node, "start"),
                 readReadiness(node, hasProxy),
- node.readOrDefault("stateless", YamlNode::asBoolean, isStatelessByDefault),
+                node.readOrDefault("stateless", YamlNode::asBoolean, isStatelessByDefault),
                 node.readOptional("tls", this::readTlsFiles),
                 hasProxy
-                        ? new ServicesFile.ProxyRules(protocol, isNamedByBody, readGlobs(node, "routes"), readGlobs(node, "ignore"))
+                        ? new ServicesFile.ProxyRules(
+                                protocol, isNamedByBody, readGlobs(node, "routes"), readGlobs(node, "ignore"))
                         : null);
     }
 
@@ -154,13 +155,15 @@ public final class ServicesReader {
             case "grpc" -> new Readiness(PortUse.REQUIRED, ReadinessCheck.GRPC_HEALTH_PATH);
             case "started" -> {
                 if (hasProxy) {
-                    throw node.createError("'ready: started' is for a worker without a port, which needs 'proxy: false'");
+                    throw node.createError(
+                            "'ready: started' is for a worker without a port, which needs 'proxy: false'");
                 }
                 yield new Readiness(PortUse.NONE, null);
             }
             default -> {
                 if (!node.asString().startsWith("/")) {
-                    throw node.createError("'ready' is '" + node.asString() + "'; expected grpc, port, started, or a path that must start with '/'");
+                    throw node.createError("'ready' is '" + node.asString()
+                            + "'; expected grpc, port, started, or a path that must start with '/'");
                 }
                 yield new Readiness(PortUse.REQUIRED, RequestTemplate.readPath(node));
             }

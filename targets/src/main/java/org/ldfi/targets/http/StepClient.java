@@ -2,28 +2,27 @@ package org.ldfi.targets.http;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.Future;
-import java.util.function.Function;
-import org.ldfi.targets.http.proxy.GrpcClient;
-import org.ldfi.targets.http.proxy.Secrets;
-
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.LimitExceededException;
+import org.ldfi.targets.http.proxy.GrpcClient;
+import org.ldfi.targets.http.proxy.Secrets;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
@@ -71,11 +70,12 @@ final class StepClient {
     Response sendStep(RequestTemplate step, String baseUrl, Map<String, String> traceHeaders)
             throws IOException, InterruptedException {
         RequestTemplate.FilledRequest filled = step.buildRequest(baseUrl, experiment, runId, savedValues);
- HttpRequest.Builder request = filled.builder();
+        HttpRequest.Builder request = filled.builder();
         traceHeaders.forEach(request::setHeader);
         HttpRequest configured = request.build();
         if (step.grpcDescriptors() != null) {
-            return sendGrpcCall(step, GrpcMethod.load(step.grpcDescriptors(), step.path(), step.node()), configured, filled.body());
+            return sendGrpcCall(
+                    step, GrpcMethod.load(step.grpcDescriptors(), step.path(), step.node()), configured, filled.body());
         }
         String path = configured.uri().getRawPath();
         String cookieHeader = cookies.formatHeader(
@@ -97,16 +97,26 @@ final class StepClient {
         try {
             message = method.encodeRequest(json);
         } catch (InvalidProtocolBufferException e) {
-            throw step.node().createError("'body' is no " + method.descriptor().getInputType().getFullName() + " in JSON: "
-                    + Secrets.maskSecrets(String.valueOf(e.getMessage())));
+            throw step.node()
+                    .createError(
+                            "'body' is no " + method.descriptor().getInputType().getFullName() + " in JSON: "
+                                    + Secrets.maskSecrets(String.valueOf(e.getMessage())));
         }
-        return awaitResponse(step, GrpcClient.sendCall(request.uri(), request.headers().map(), message), response -> {
-            try {
-                return new Response(response.status(), method.formatResponse(response).getBytes(StandardCharsets.UTF_8), null);
-            } catch (InvalidProtocolBufferException e) {
-                return new Response(0, new byte[0], "the response is no " + method.descriptor().getOutputType().getFullName());
-            }
-        });
+        return awaitResponse(
+                step, GrpcClient.sendCall(request.uri(), request.headers().map(), message), response -> {
+                    try {
+                        return new Response(
+                                response.status(),
+                                method.formatResponse(response).getBytes(StandardCharsets.UTF_8),
+                                null);
+                    } catch (InvalidProtocolBufferException e) {
+                        return new Response(
+                                0,
+                                new byte[0],
+                                "the response is no "
+                                        + method.descriptor().getOutputType().getFullName());
+                    }
+                });
     }
 
     private static <T> Response awaitResponse(RequestTemplate step, Future<T> future, Function<T, Response> converter)

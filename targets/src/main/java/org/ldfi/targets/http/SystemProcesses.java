@@ -2,13 +2,8 @@ package org.ldfi.targets.http;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.Socket;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /** The processes of one copy of the system, with their logs and their scratch directory. Thread-safe. */
 final class SystemProcesses implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SystemProcesses.class);
-    
+
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
     private static final long PROBE_INTERVAL_MS = 10;
     private static final int MAX_LOG_LINE_COUNT = 5;

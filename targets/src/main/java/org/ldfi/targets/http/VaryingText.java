@@ -1,13 +1,12 @@
 package org.ldfi.targets.http;
 
-import java.util.UUID;
-import org.ldfi.targets.http.proxy.Secrets;
-
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.ldfi.targets.http.proxy.Secrets;
 
 /** Masks the parts of a text that are known, without a second run, to differ between runs: UUIDs and the present time. */
 final class VaryingText {

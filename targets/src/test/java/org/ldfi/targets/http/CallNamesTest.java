@@ -75,7 +75,8 @@ class CallNamesTest {
                         9,
                         9,
                         "/ ",
-                        "", 0,
+                        "",
+                        0,
                         List.of()))
                 .toList();
         Call entry = new Call("", "request", "front.0", null, "200", "200", 0, 9, 9, "", "", 0, attempts);

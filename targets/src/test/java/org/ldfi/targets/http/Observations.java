@@ -16,8 +16,8 @@ final class Observations {
 
     static Observation createRun(boolean passes, boolean hasStall, FaultSet firedFaults, String... callNames) {
         List<Call> calls = Stream.of(callNames)
-                .map(name ->
-                        new Call(name + "@1", name, "store.0", "front.0", "200", "200", 0, 0, 0, "/ ", "", 0, List.of()))
+                .map(name -> new Call(
+                        name + "@1", name, "store.0", "front.0", "200", "200", 0, 0, 0, "/ ", "", 0, List.of()))
                 .toList();
         return new Observation(
                 new Call("", "request", "front.0", null, "200", "200", 0, 0, 0, "", "", 0, calls),

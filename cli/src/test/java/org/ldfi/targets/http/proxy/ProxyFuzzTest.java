@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.fuzz.Fuzzer.checkMutations;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpRequest;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketException;
+import java.util.List;
 import org.apache.commons.lang3.function.FailableRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -75,20 +77,27 @@ class ProxyFuzzTest {
     @ParameterizedTest(name = "sample {index}")
     @ValueSource(
             strings = {
-                "|*3\r\n$3\r\nSET\r\n|gets a b\r\n",
-                "|4\0\0\0\7\0\0\0\0\0\0\0\335\7\0\0\0\0\0\0\0\37\0\0\0\2findAndModify\0",
-                "|\0\0\0\n\0\3\0\0user\0|Q\0\0\0\n/* a */ (SELECT 1)\0|P\0\0\0\nS\0-- b\nINSERT\0|B\0\0\0\n\0S\0",
-                "J\0\0\0\n8.0.36\0|\11\0\0\0\3\0\1COMMIT|\11\0\0\0\27\1"
+                "|*2\r\n$3\r\nGET\r\n$1\r\nk\r\n|set k 0 0 1\r\nv\r\ngets a b\r\n",
+                "|\50\0\0\0\7\0\0\0\0\0\0\0\335\7\0\0\0\0\0\0\0\37\0\0\0\2findAndModify\0",
+                "|\0\0\0\15\0\3\0\0user\0|Q\0\0\0\27/* a */ (SELECT 1)\0|P\0\0\0\22S\0-- b\nINSERT\0|B\0\0\0\7\0S\0",
+                "J\0\0\0\n8.0.36\0|\2\0\0\1\205\242|\11\0\0\0\3\0\1COMMIT|\2\0\0\0\27\1"
             })
     void nameOfAMutatedCommandIsValidInAFaultId(String sample) throws Exception {
         checkMutations(sample.getBytes(ISO_8859_1), 250, input -> {
             CommandNames names = new CommandNames();
             String[] messages = new String(input, ISO_8859_1).split("\\|", -1);
-            names.readGreeting(messages[0]);
-            for (String message : messages) {
-                String name =
-                        names.readCommand(message.substring(0, Math.min(message.length(), CommandNames.SAMPLE_LENGTH)));
-                assertThat(String.valueOf(name)).matches("[a-z_]*");
+            CommandFramer framer = new CommandFramer();
+            WebSocketFramer webSocketFramer = new WebSocketFramer();
+            framer.readGreeting(Unpooled.copiedBuffer(messages[0], ISO_8859_1));
+            for (String message : List.of(messages).subList(1, messages.length)) {
+                ByteBuf bytes = Unpooled.copiedBuffer(message, ISO_8859_1);
+                while (framer.readMessage(bytes)) {
+                    assertThat(String.valueOf(names.readCommand(framer.getDialect(), framer.takeSample())))
+                            .matches("[a-z_]*");
+                }
+                for (bytes.readerIndex(0); webSocketFramer.readMessage(bytes); ) {
+                    assertThat(webSocketFramer.takeSample()).hasSizeLessThanOrEqualTo(CommandNames.SAMPLE_LENGTH);
+                }
             }
         });
     }

@@ -1,11 +1,10 @@
 package org.ldfi.targets.http.proxy;
 
-import java.time.Duration;
-
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -39,9 +38,10 @@ final class Attempt {
     private CallerState callerState = CallerState.WAITING;
     private @Nullable String handlerResult;
     private boolean isTimeoutExplained;
- private boolean isAbandoned;
- /** Whether a fault still holds the request back. */
- private boolean isRequestHeld;
+    private boolean isAbandoned;
+    /** Whether a fault still holds the request back. */
+    private boolean isRequestHeld;
+
     private Runnable abandonListener = () -> {};
 
     private enum CallerState {
@@ -66,7 +66,16 @@ final class Attempt {
                 case OUTAGE -> SpanNames.getServiceName(instance);
                 case PARTITION -> callerInstance == null ? null : InjectionPoints.getLink(callerInstance, instance);
                 case CRASH_BEFORE -> null;
-                case DROP_REQUEST, DROP_RESPONSE, CRASH_DURING, ERROR, STATUS, DELAY_RESPONSE, STALL_RESPONSE, CRASH_MID_RESPONSE, DELAY_REQUEST, RESET -> path;
+                case DROP_REQUEST,
+                        DROP_RESPONSE,
+                        CRASH_DURING,
+                        ERROR,
+                        STATUS,
+                        DELAY_RESPONSE,
+                        STALL_RESPONSE,
+                        CRASH_MID_RESPONSE,
+                        DELAY_REQUEST,
+                        RESET -> path;
             };
         }
     }
@@ -78,7 +87,7 @@ final class Attempt {
         this.injection = injection;
         this.request = head == null ? null : new MessageRecorder(head);
         this.startNanos = run.recordEvent();
- this.isRequestHeld = injection.action() == Injection.Action.DELAY_REQUEST;
+        this.isRequestHeld = injection.action() == Injection.Action.DELAY_REQUEST;
         this.isTimeoutExplained = injection.action().causesTimeout;
     }
 

@@ -2,11 +2,10 @@ package org.ldfi.targets.http.proxy;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.ByteOrder;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-
-import java.nio.ByteOrder;
 
 /** The framings of HTTP bodies that are streams of messages. */
 final class BodyFramers {
@@ -31,10 +30,10 @@ final class BodyFramers {
     }
 
     static MessageFramer createGrpcFramer() {
- return new GrpcFramer();
- }
+        return new GrpcFramer();
+    }
 
- private static final class GrpcFramer extends MessageFramer {
+    private static final class GrpcFramer extends MessageFramer {
         @Override
         long measurePayload() {
             return header.length() < GRPC_HEADER_BYTES ? INCOMPLETE : readInteger(1, 4, ByteOrder.BIG_ENDIAN);

@@ -1,11 +1,10 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-
-import java.nio.ByteOrder;
 
 /**
  * Finds the messages that a caller sends to Redis, memcached, MongoDB, PostgreSQL or MySQL, by the lengths that each
@@ -26,8 +25,9 @@ final class CommandFramer extends MessageFramer {
     private static final Pattern RESP_ARRAY = compile("\\*([0-9]{1,9})\r\n");
     private static final Pattern RESP_STRING = compile("\\$([0-9]{1,10})\r\n");
     /** A line of memcached's text protocol, or an inline command of Redis. An HTTP request line is neither. */
-    private static final Pattern TEXT_LINE = compile("(?i:gets?|gats?|set|add|replace|append|prepend|cas|delete|incr|decr"
-            + "|touch|m[gsdan]|ping|quit|version|stats|flush_all)(?: (?![^\n]* HTTP/)[^\n]*|\r?)\n");
+    private static final Pattern TEXT_LINE =
+            compile("(?i:gets?|gats?|set|add|replace|append|prepend|cas|delete|incr|decr"
+                    + "|touch|m[gsdan]|ping|quit|version|stats|flush_all)(?: (?![^\n]* HTTP/)[^\n]*|\r?)\n");
     /** The line of a memcached command that is followed by a value of the captured length. */
     private static final Pattern STORAGE_LINE =
             compile("(?:(?:set|add|replace|append|prepend|cas) \\S+ [0-9]+ -?[0-9]+|ms \\S+) ([0-9]{1,10})\\s");
@@ -96,10 +96,13 @@ final class CommandFramer extends MessageFramer {
         }
         return switch (dialect) {
             case UNKNOWN -> Long.MAX_VALUE;
-            case MYSQL -> header.length() < MYSQL_HEADER_BYTES ? INCOMPLETE : readInteger(0, 3, ByteOrder.LITTLE_ENDIAN);
+            case MYSQL ->
+                header.length() < MYSQL_HEADER_BYTES ? INCOMPLETE : readInteger(0, 3, ByteOrder.LITTLE_ENDIAN);
             case POSTGRES -> measureHeader(POSTGRES_START, POSTGRES_HEADER);
             case NOSQL ->
-                remainingArgumentCount > 0 ? measureHeader(RESP_STRING) : measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER);
+                remainingArgumentCount > 0
+                        ? measureHeader(RESP_STRING)
+                        : measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER);
             case UNDECIDED -> measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER, POSTGRES_START);
         };
     }

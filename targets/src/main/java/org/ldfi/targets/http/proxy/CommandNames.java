@@ -36,8 +36,8 @@ final class CommandNames {
             "readonly",
             "buildinfo",
             "quit",
-"version",
-"stats",
+            "version",
+            "stats",
             "saslstart",
             "saslcontinue",
             "endsessions");
@@ -69,8 +69,6 @@ final class CommandNames {
     private static final Pattern LATER_STATEMENT = compile(";\\s*+([a-z]+)[\\s;\0]");
     /** Four or more letters that are no part of a hexadecimal or mixed id. */
     private static final Pattern WORD = compile("(?<![a-z0-9])(?![a-f]++(?![a-z]))[a-z]{4,}+(?![0-9])");
-
-    
 
     private final Map<String, String> keywordsByStatement = new HashMap<>();
     /** Whether a message since the last of {@link #POSTGRES_COMMAND_ENDS} has named the command that they form together. */

@@ -51,7 +51,8 @@ abstract class ConnectionFaults implements Tunnel.Filter {
      */
     final @Nullable Attempt beginAttempt(@Nullable Run run, String callName, @Nullable String sample) {
         CallNaming naming = instance.route.naming();
-        String text = sample == null ? callName : callName + " " + CommandNames.extractWords(Secrets.maskSecrets(sample));
+        String text =
+                sample == null ? callName : callName + " " + CommandNames.extractWords(Secrets.maskSecrets(sample));
         if (sample != null && naming.isIgnored(text)) {
             if (run != null) {
                 naming.recordBypass("", text);

@@ -46,9 +46,13 @@ record DelayedRequest(InstanceProxy instance, HttpRequest head, Attempt attempt)
                 headers,
                 Message.createHeaders(received.trailers()));
         TlsIdentity tls = instance.route.tls();
- SslContext context = tls == null ? null : tls.getClientContext(headers.contains(":method"));
+        SslContext context = tls == null ? null : tls.getClientContext(headers.contains(":method"));
         RequestSender.sendRequest(
-                        instance.eventLoop, instance.route.upstream(), context, request, part -> attempt.recordPart(part, false))
+                        instance.eventLoop,
+                        instance.route.upstream(),
+                        context,
+                        request,
+                        part -> attempt.recordPart(part, false))
                 .thenAccept(isComplete -> {
                     if (isComplete) {
                         attempt.recordHandlerEnd();

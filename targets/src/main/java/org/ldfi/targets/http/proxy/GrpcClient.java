@@ -2,7 +2,9 @@ package org.ldfi.targets.http.proxy;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -11,6 +13,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -18,7 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import io.netty.handler.codec.http.HttpResponse;
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,18 +31,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.LimitExceededException;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.buffer.ByteBufUtil;
-import java.net.URLDecoder;
-
 /** Makes a gRPC call with one request message, for ldfi's own request and for health checks. */
 public final class GrpcClient {
     /** Bounds the memory for a response of the entry service, in gRPC as in HTTP. */
     public static final int MAX_RESPONSE_BYTES = 64 << 20;
 
     /** Its one daemon thread starts with the first call, and serves the whole process. */
-    private static final EventLoopGroup EVENT_LOOPS =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("grpc-client", true), NioIoHandler.newFactory());
+    private static final EventLoopGroup EVENT_LOOPS = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("grpc-client", true), NioIoHandler.newFactory());
 
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private final CompletableFuture<Response> response = new CompletableFuture<>();
@@ -62,7 +61,8 @@ public final class GrpcClient {
      * @return fails with an {@link IOException} if the connection closes before the response ends, and with a
      *     {@link LimitExceededException} after {@link #MAX_RESPONSE_BYTES}; cancelling it closes the connection
      */
-    public static CompletableFuture<Response> sendCall(URI uri, Map<String, List<String>> metadata, ByteString message) {
+    public static CompletableFuture<Response> sendCall(
+            URI uri, Map<String, List<String>> metadata, ByteString message) {
         HttpHeaders headers = Message.createHeaders(List.of(
                 Map.entry(":method", "POST"),
                 Map.entry(":scheme", uri.getScheme()),
@@ -77,10 +77,15 @@ public final class GrpcClient {
                 new InetSocketAddress(uri.getHost(), uri.getPort()),
                 uri.getScheme().equals("https") ? TlsIdentity.createTrustingContext() : null,
                 new DefaultFullHttpRequest(
-                        HttpVersion.HTTP_1_1, HttpMethod.POST, uri.getRawPath(), frame, headers, EmptyHttpHeaders.INSTANCE),
+                        HttpVersion.HTTP_1_1,
+                        HttpMethod.POST,
+                        uri.getRawPath(),
+                        frame,
+                        headers,
+                        EmptyHttpHeaders.INSTANCE),
                 client::readPart);
-        var unusedFailure = isComplete.thenRun(
-                () -> client.response.completeExceptionally(new IOException("the connection closed before the response ended")));
+        var unusedFailure = isComplete.thenRun(() -> client.response.completeExceptionally(
+                new IOException("the connection closed before the response ended")));
         var unusedClosing = client.response.whenComplete((result, cause) -> isComplete.cancel(false));
         return client.response;
     }
@@ -93,8 +98,8 @@ public final class GrpcClient {
             recorder.recordContent(content, 0);
             body.writeBytes(ByteBufUtil.getBytes(content.content()));
             if (body.size() > MAX_RESPONSE_BYTES) {
-                response.completeExceptionally(
-                        new LimitExceededException("a gRPC response exceeds the limit of " + MAX_RESPONSE_BYTES + " bytes"));
+                response.completeExceptionally(new LimitExceededException(
+                        "a gRPC response exceeds the limit of " + MAX_RESPONSE_BYTES + " bytes"));
             } else if (part instanceof LastHttpContent) {
                 response.complete(createResponse(recorder.toMessage()));
             }

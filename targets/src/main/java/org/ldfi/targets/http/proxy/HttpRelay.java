@@ -1,23 +1,22 @@
 package org.ldfi.targets.http.proxy;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpUtil;
-import java.util.concurrent.TimeUnit;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2ResetFrame;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class HttpRelay extends ChannelInboundHandlerAdapter {
     private static final String HTTP2_SETTINGS = "HTTP2-Settings";
     private static final byte[] NO_BODY = new byte[0];
- /** Well above the gaps within an upload on loopback, and below the timeouts that callers commonly have. */
- private static final long BODY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Well above the gaps within an upload on loopback, and below the timeouts that callers commonly have. */
+    private static final long BODY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final InstanceProxy instance;
     final Channel caller;
@@ -46,7 +45,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
     private final RequestBacklog backlog = new RequestBacklog();
     private boolean isInputEndPending;
     private boolean isForwarding;
- private long lastPartNanos;
+    private long lastPartNanos;
     private @Nullable Long resetCode;
 
     private HttpRelay(InstanceProxy instance, Channel caller, Channel upstream) {
@@ -91,7 +90,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpObject part && part.decoderResult().isSuccess()) {
             backlog.parts.add(part);
- lastPartNanos = System.nanoTime();
+            lastPartNanos = System.nanoTime();
             return;
         }
         if (exchange == null && message instanceof HttpRequest request && ResponseRelay.isMalformed(request)) {
@@ -234,8 +233,10 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
      * that streams a body of unknown length may wait for the response first, so a pause also ends those bytes.
      */
     private byte @Nullable [] awaitBody(HttpRequest request) {
-        boolean isPaused = !HttpUtil.isContentLengthSet(request) && System.nanoTime() - lastPartNanos >= BODY_PAUSE_NANOS;
-        byte[] body = backlog.peekBody(Statuses.isGrpc(request.headers().get(HttpHeaderNames.CONTENT_TYPE, "")), isPaused);
+        boolean isPaused =
+                !HttpUtil.isContentLengthSet(request) && System.nanoTime() - lastPartNanos >= BODY_PAUSE_NANOS;
+        byte[] body =
+                backlog.peekBody(Statuses.isGrpc(request.headers().get(HttpHeaderNames.CONTENT_TYPE, "")), isPaused);
         if (body == null && HttpUtil.is100ContinueExpected(request)) {
             lastPartNanos = System.nanoTime();
             injector.inviteBody(request);

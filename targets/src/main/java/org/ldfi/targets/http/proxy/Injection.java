@@ -90,8 +90,8 @@ public record Injection(Action action, int status, int messageCount) {
         } else if (isDown) {
             return of(Action.RESET);
         } else if (kinds.contains(FaultKind.DELAY_REQUEST)) {
- return of(Action.DELAY_REQUEST);
- } else if (status.isPresent()) {
+            return of(Action.DELAY_REQUEST);
+        } else if (status.isPresent()) {
             return new Injection(Action.ANSWER, status.get(), ResponseCut.HALF);
         } else if (dropsResponse) {
             return of(Action.DROP_RESPONSE);

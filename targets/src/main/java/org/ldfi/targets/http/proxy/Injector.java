@@ -1,11 +1,10 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
-
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -35,7 +34,8 @@ final class Injector {
             exchange.isResponseEnded = true;
         } else if (exchange.action == Injection.Action.DELAY_REQUEST) {
             exchange.isResponseEnded = true;
-            exchange.updateAttempt(attempt -> new DelayedRequest(relay.instance, exchange.request, attempt).scheduleDelivery());
+            exchange.updateAttempt(
+                    attempt -> new DelayedRequest(relay.instance, exchange.request, attempt).scheduleDelivery());
         } else if (exchange.action == Injection.Action.RESET) {
             writeReset(exchange);
         } else if (relay.isStream) {
@@ -51,7 +51,9 @@ final class Injector {
         if (HttpUtil.is100ContinueExpected(request)) {
             request.headers().remove(HttpHeaderNames.EXPECT);
             relay.output.writePart(
-                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER), () -> {});
+                    new DefaultFullHttpResponse(
+                            HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER),
+                    () -> {});
             relay.caller.flush();
         }
     }

@@ -1,10 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
-import io.netty.buffer.ByteBuf;
-import java.util.stream.Stream;
-import org.ldfi.model.FaultKind;
-
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -14,6 +11,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.ldfi.model.FaultKind;
 
 /**
  * A request or response as the proxy received it.

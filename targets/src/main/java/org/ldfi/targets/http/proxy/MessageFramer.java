@@ -1,7 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.ByteBuf;
-
 import java.nio.ByteOrder;
 
 /**
@@ -55,7 +54,8 @@ abstract class MessageFramer {
     final long readInteger(int offset, int byteCount, ByteOrder order) {
         long value = 0;
         for (int index = 0; index < byteCount; index++) {
-            value = value << 8 | header.charAt(offset + (order == ByteOrder.BIG_ENDIAN ? index : byteCount - 1 - index));
+            value = value << 8
+                    | header.charAt(offset + (order == ByteOrder.BIG_ENDIAN ? index : byteCount - 1 - index));
         }
         return value;
     }

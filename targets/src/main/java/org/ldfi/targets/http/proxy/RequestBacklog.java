@@ -1,7 +1,5 @@
 package org.ldfi.targets.http.proxy;
 
-import java.util.Iterator;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -12,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,8 @@ final class RequestBacklog {
                 int length = endsMessage ? content.readerIndex() : content.writerIndex();
                 contents.add(content.slice(0, length));
                 byteCount += length;
-                isComplete = endsMessage || part instanceof LastHttpContent || byteCount >= MessageRecorder.MAX_BODY_BYTES;
+                isComplete =
+                        endsMessage || part instanceof LastHttpContent || byteCount >= MessageRecorder.MAX_BODY_BYTES;
             }
         }
         if (!isComplete && !acceptsPrefix) {

@@ -49,7 +49,8 @@ public final class RunRegistry {
     public boolean requiresExclusiveRun(FaultSet faults) {
         return faults.countCrashes() > 0
                 || !faults.collectSubjects(FaultKind.RESET).isEmpty()
-                || instances.stream().anyMatch(instance -> instance.route.protocol() == Protocol.TCP || instance.hasWebSocket);
+                || instances.stream()
+                        .anyMatch(instance -> instance.route.protocol() == Protocol.TCP || instance.hasWebSocket);
     }
 
     /**

@@ -2,14 +2,13 @@ package org.ldfi.targets.http.proxy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-
-import java.util.HexFormat;
 
 /**
  * The values that requests take from the environment. Services may copy them into paths, bodies and logs, so every text

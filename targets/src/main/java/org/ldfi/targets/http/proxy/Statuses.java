@@ -5,7 +5,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The results of attempts, and the errors with which the proxy answers. A gRPC code is recorded as its HTTP status, so
@@ -15,8 +14,8 @@ final class Statuses {
     private static final String GRPC_STATUS = "grpc-status";
     private static final String GRPC_CONTENT_TYPE = "application/grpc";
     private static final Pattern GRPC_CONTENT_TYPES = Pattern.compile(GRPC_CONTENT_TYPE + "([+;].*)?");
-    
- private Statuses() {}
+
+    private Statuses() {}
 
     static boolean isGrpc(String contentType) {
         return GRPC_CONTENT_TYPES.matcher(contentType).matches();
@@ -57,6 +56,4 @@ final class Statuses {
         boolean isHead = request.method().equals("HEAD");
         return new Message("", "", status, headers, isHead ? ByteString.EMPTY : body, List.of(), true);
     }
-
-    
 }

@@ -1,11 +1,10 @@
 package org.ldfi.targets.http.proxy;
 
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 import org.ldfi.model.InputException;

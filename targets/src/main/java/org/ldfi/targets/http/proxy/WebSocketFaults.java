@@ -3,11 +3,10 @@ package org.ldfi.targets.http.proxy;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMessage;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
-
-import io.netty.handler.codec.http.HttpHeaderValues;
 
 /** Makes each data message of a WebSocket an attempt. The protocol does not pair requests with replies, so neither does this. */
 final class WebSocketFaults extends ConnectionFaults {

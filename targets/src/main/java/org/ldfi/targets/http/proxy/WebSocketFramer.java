@@ -1,7 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.ByteBuf;
-
 import java.nio.ByteOrder;
 
 /** Finds the data messages in one direction of a WebSocket (RFC 6455, section 5). Control frames belong to no message. */

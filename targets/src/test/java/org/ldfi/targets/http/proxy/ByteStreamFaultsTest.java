@@ -77,7 +77,9 @@ class ByteStreamFaultsTest {
                         "crash-during:cache.0.tcp.incr@1",
                         "drop-request:cache.0.tcp.incr@2",
                         "drop-response:cache.0.tcp.incr@2",
-                        "crash-during:cache.0.tcp.incr@2", "reset:cache.0.tcp.incr@1", "reset:cache.0.tcp.incr@2");
+                        "crash-during:cache.0.tcp.incr@2",
+                        "reset:cache.0.tcp.incr@1",
+                        "reset:cache.0.tcp.incr@2");
     }
 
     @Test

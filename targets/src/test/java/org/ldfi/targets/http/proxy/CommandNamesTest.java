@@ -1,5 +1,8 @@
 package org.ldfi.targets.http.proxy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -9,9 +12,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The bytes follow each protocol's specification. Every stream is read whole, byte by byte, and in random parts. */
 class CommandNamesTest {
@@ -25,12 +25,20 @@ class CommandNamesTest {
                 "",
                 formatResp("PING") + formatResp("SELECT", "1") + formatResp("SET", "k", "\r\n*1\r\n$3\r\nDEL\r\n")
                         + formatResp("APPEND", "k", "x".repeat(2000)) + "PING\r\n" + formatResp("incr", ""),
-                "set", "append", "incr");
+                "set",
+                "append",
+                "incr");
     }
 
     @Test
     void memcachedValueIsNoCommand() {
-        assertCommands("", "version\r\nset k 0 0 7\r\nget a\r\n\r\ngets a b\r\nms k 2 T0\r\nmn\r\nmn\r\n", "set", "gets", "ms", "mn");
+        assertCommands(
+                "",
+                "version\r\nset k 0 0 7\r\nget a\r\n\r\ngets a b\r\nms k 2 T0\r\nmn\r\nmn\r\n",
+                "set",
+                "gets",
+                "ms",
+                "mn");
     }
 
     @Test
@@ -42,7 +50,8 @@ class CommandNamesTest {
                         + formatMongo("\335\7\0\0" + sections + "\20hello\0")
                         + formatMongo("\335\7\0\0" + sections + "\2findAndModify\0")
                         + formatMongo("\335\7\0\0" + sections + "\2insert\0"),
-                "findandmodify", "insert");
+                "findandmodify",
+                "insert");
     }
 
     @Test
@@ -57,7 +66,10 @@ class CommandNamesTest {
                         + formatPostgres('Q', "/* id */ SELECT 1\0")
                         + formatPostgres('P', "S_1\0\nINSERT INTO t VALUES ($1)\0") + execution + execution
                         + formatPostgres('X', ""),
-                "delete", "select", "insert", "insert");
+                "delete",
+                "select",
+                "insert",
+                "insert");
     }
 
     @Test
@@ -65,7 +77,8 @@ class CommandNamesTest {
         assertCommands(
                 MYSQL_GREETING,
                 "\4\0\0\1\205\242\0\0" + "\11\0\0\0\3\0\1COMMIT" + "\2\0\0\0\27\1" + "\1\0\0\0\16",
-                "commit", "execute");
+                "commit",
+                "execute");
     }
 
     @Test
@@ -92,7 +105,8 @@ class CommandNamesTest {
             splitText(greeting, maxPartLength, random).forEach(framer::readGreeting);
             for (ByteBuf part : splitText(stream, maxPartLength, random)) {
                 while (framer.readMessage(part)) {
-                    Optional.ofNullable(reader.readCommand(framer.getDialect(), framer.takeSample())).ifPresent(names::add);
+                    Optional.ofNullable(reader.readCommand(framer.getDialect(), framer.takeSample()))
+                            .ifPresent(names::add);
                 }
             }
             if (framer.getDialect() == CommandFramer.Dialect.UNKNOWN) {

@@ -1,8 +1,5 @@
 package org.ldfi.targets.http.proxy;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultHttpContent;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -30,6 +27,8 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -119,7 +118,8 @@ class GrpcProxyTest {
         fixture.beginRun();
         callServer("a").get();
         for (int number = 1; number < Status.Code.values().length; number++) {
-            assertThat(getStatus(callServer("code " + number)).getCode().name()).isEqualTo(GrpcCode.values()[number].name());
+            assertThat(getStatus(callServer("code " + number)).getCode().name())
+                    .isEqualTo(GrpcCode.values()[number].name());
         }
         assertThat(fixture.endRun().getCalls())
                 .map(CallRecord::result)
@@ -134,7 +134,10 @@ class GrpcProxyTest {
         startSystem(null);
         fixture.beginRun(fault.replace("PATH", "offers.Shop.Get@1"));
         assertThat(getStatus(callServer("abcdefgh")).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
-        assertThat(describeCalls(fixture.endRun().getCalls())).singleElement().asString().startsWith("offers.Shop.Get@1=unavailable/");
+        assertThat(describeCalls(fixture.endRun().getCalls()))
+                .singleElement()
+                .asString()
+                .startsWith("offers.Shop.Get@1=unavailable/");
     }
 
     @Test
@@ -298,8 +301,9 @@ class GrpcProxyTest {
             if (text.equals("fail")) {
                 responses.onError(Status.NOT_FOUND.withDescription("no é").asException());
             } else if (text.startsWith("code ")) {
- responses.onError(Status.fromCodeValue(Integer.parseInt(text.substring(5))).asException());
- } else if (!text.equals("wait")) {
+                responses.onError(Status.fromCodeValue(Integer.parseInt(text.substring(5)))
+                        .asException());
+            } else if (!text.equals("wait")) {
                 responses.onNext(text);
                 if (text.equals("stream")) {
                     responses.onNext("second");

@@ -74,7 +74,8 @@ class Http1FaultsTest {
             text/event-stream    | crash-mid-response:PATH#2    | id:1;;:ping;;a;b;;c;;  | id:1;;:ping;;a;b;;
             text/event-stream    | crash-during:PATH            | id:1;data:1;;id:2;;    | id:1;data:1;;
             """)
-    void crashCutsABodyThatCameInOnePacket(String type, String fault, String body, String expectedStart) throws Exception {
+    void crashCutsABodyThatCameInOnePacket(String type, String fault, String body, String expectedStart)
+            throws Exception {
         fixture.beginRun(fault.replace("PATH", "store.a@1"));
         writeText(caller, fixture.formatCall("/a"));
         ProxyFixture.readContext(handler);

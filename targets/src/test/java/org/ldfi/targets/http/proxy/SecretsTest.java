@@ -1,15 +1,14 @@
 package org.ldfi.targets.http.proxy;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.net.URLEncoder;
 
 class SecretsTest {
     @Test
@@ -27,7 +26,8 @@ class SecretsTest {
                     json.substring(1, json.length() - 1).replace("/", "\\/").replace("é", "\\u00E9"),
                     new String(value.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1))) {
                 assertThat(Secrets.maskSecrets("<" + form + ">")).isEqualTo("<${env.TOKEN}>");
-                assertThat(Secrets.maskSecretsFrom("<" + form + ">", 2 + random.nextInt(form.length() - 1))).isEqualTo(">");
+                assertThat(Secrets.maskSecretsFrom("<" + form + ">", 2 + random.nextInt(form.length() - 1)))
+                        .isEqualTo(">");
             }
         }
     }

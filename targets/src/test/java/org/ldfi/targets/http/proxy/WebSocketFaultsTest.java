@@ -1,9 +1,18 @@
 package org.ldfi.targets.http.proxy;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.ldfi.targets.http.proxy.ProxyFixture.describeCalls;
+import static org.ldfi.targets.http.proxy.Sockets.expectEnd;
+import static org.ldfi.targets.http.proxy.Sockets.expectText;
+import static org.ldfi.targets.http.proxy.Sockets.passText;
+import static org.ldfi.targets.http.proxy.Sockets.writeText;
+
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -14,16 +23,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.ldfi.targets.http.proxy.ProxyFixture.describeCalls;
-import static org.ldfi.targets.http.proxy.Sockets.expectEnd;
-import static org.ldfi.targets.http.proxy.Sockets.expectText;
-import static org.ldfi.targets.http.proxy.Sockets.passText;
-import static org.ldfi.targets.http.proxy.Sockets.writeText;
-
-import java.net.SocketException;
 
 /** A WebSocket that was opened before the run, as a channel that all requests share is. The frames are those of RFC 6455, 5.7. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -46,7 +45,10 @@ class WebSocketFaultsTest {
         caller = ledger.connectCaller();
         handler = ledger.acceptCaller();
         passText(caller, handler, "GET /rpc HTTP/1.1\r\n" + UPGRADE);
-        passText(handler, caller, "HTTP/1.1 101 Switching Protocols\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n" + UPGRADE);
+        passText(
+                handler,
+                caller,
+                "HTTP/1.1 101 Switching Protocols\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n" + UPGRADE);
     }
 
     @Test
@@ -72,7 +74,8 @@ class WebSocketFaultsTest {
         passText(caller, handler, MASKED_HELLO);
         passText(handler, caller, PING + HELLO);
         assertThat(fixture.registry.requiresExclusiveRun(FaultSet.EMPTY)).isTrue();
-        assertThat(InjectionPoints.collectPoints(fixture.checkEvidence(fixture.endRun()).root(), point -> true))
+        assertThat(InjectionPoints.collectPoints(
+                        fixture.checkEvidence(fixture.endRun()).root(), point -> true))
                 .map(Fault::getId)
                 .containsExactlyInAnyOrder(
                         "crash:ledger.0",
