@@ -1,8 +1,8 @@
 package org.ldfi.campaign;
 
 import java.util.concurrent.CompletableFuture;
-import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.ChunkReply;
+import org.ldfi.campaign.proto.ChunkRequest;
 import org.ldfi.campaign.proto.LeaveReply;
 import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.proto.PollReply;
@@ -29,8 +29,8 @@ public abstract class ForwardingWorkerService implements WorkerService {
     }
 
     @Override
-    public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-        return delegate.getDefinition(request);
+    public CompletableFuture<ChunkReply> fetchChunks(ChunkRequest request, int serverRank) {
+        return delegate.fetchChunks(request, serverRank);
     }
 
     @Override

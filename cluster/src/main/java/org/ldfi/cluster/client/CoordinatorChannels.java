@@ -58,11 +58,15 @@ public final class CoordinatorChannels implements AutoCloseable {
         return Objects.requireNonNull(channels.get(name), name);
     }
 
-    public CompletableFuture<NodeState> fetchState(String name, NodeStateRequest request, Duration timeout) {
+    /** Returns a channel that connects at once if it has to. gRPC's own backoff grows to two minutes. */
+    ManagedChannel wakeChannel(String name) {
         ManagedChannel channel = getChannel(name);
-        // gRPC's own backoff between connection attempts grows to two minutes.
         channel.resetConnectBackoff();
-        return Rpc.startCall(channel, DiscoveryGrpc.getGetNodeStateMethod(), request, timeout)
+        return channel;
+    }
+
+    public CompletableFuture<NodeState> fetchState(String name, NodeStateRequest request, Duration timeout) {
+        return Rpc.startCall(wakeChannel(name), DiscoveryGrpc.getGetNodeStateMethod(), request, timeout)
                 .thenApply(state -> {
                     if (!state.getName().equals(name)) {
                         throw new UnavailableException("the address of " + name + " reaches " + state.getName());

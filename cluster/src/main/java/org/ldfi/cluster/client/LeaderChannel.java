@@ -1,6 +1,7 @@
 package org.ldfi.cluster.client;
 
 import io.grpc.Channel;
+import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -10,6 +11,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
@@ -50,7 +53,8 @@ final class LeaderChannel implements AutoCloseable {
     private @Nullable Leader leader;
     private long epochId;
 
-    private record Leader(Leadership claim, Channel channel, Set<CompletableFuture<?>> pendingReplies) {}
+    private record Leader(
+            Leadership claim, String name, ClientInterceptor epochHeader, Set<CompletableFuture<?>> pendingReplies) {}
 
     LeaderChannel(CoordinatorChannels channels) {
         this.channels = channels;
@@ -65,7 +69,23 @@ final class LeaderChannel implements AutoCloseable {
         return firstContact;
     }
 
+    /** Orders {@code names}, stably: the followers that answer, then the leader, then the nodes that do not. */
+    synchronized List<String> rankServers(List<String> names) {
+        String leaderName = leader == null ? "" : leader.name();
+        Set<String> unreachableNames = Set.copyOf(connectionErrors.keySet());
+        return names.stream()
+                .sorted(Comparator.<String, Boolean>comparing(unreachableNames::contains)
+                        .thenComparing(leaderName::equals))
+                .toList();
+    }
+
     <Q, R> CompletableFuture<R> callLeader(MethodDescriptor<Q, R> method, Q request) {
+        return callLeader(method, request, channels::getChannel);
+    }
+
+    /** Sends the call on the channel that {@code channelsByName} gives for the leader. */
+    <Q, R> CompletableFuture<R> callLeader(
+            MethodDescriptor<Q, R> method, Q request, Function<String, Channel> channelsByName) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         Futures.observeOutcome(findLeader(), (found, failure) -> {
             if (epochChange.isDone()) {
@@ -74,7 +94,7 @@ final class LeaderChannel implements AutoCloseable {
             } else if (failure != null) {
                 reply.completeExceptionally(new UnavailableException(describeMissingLeader()));
             } else if (!reply.isDone()) {
-                sendCall(found, method, request, reply);
+                sendCall(found, channelsByName.apply(found.name()), method, request, reply);
             }
         });
         return reply;
@@ -82,9 +102,10 @@ final class LeaderChannel implements AutoCloseable {
 
     @SuppressWarnings("CollectionUndefinedEquality") // Futures are meant to be compared by reference.
     private static <Q, R> void sendCall(
-            Leader to, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
+            Leader to, Channel channel, MethodDescriptor<Q, R> method, Q request, CompletableFuture<R> reply) {
         to.pendingReplies().add(reply);
-        CompletableFuture<R> call = Rpc.startCall(to.channel(), method, request, CALL_TIMEOUT);
+        CompletableFuture<R> call =
+                Rpc.startCall(ClientInterceptors.intercept(channel, to.epochHeader()), method, request, CALL_TIMEOUT);
         Futures.forwardOutcome(call, reply);
         Futures.observeOutcome(reply, (value, failure) -> {
             to.pendingReplies().remove(reply);
@@ -183,9 +204,11 @@ final class LeaderChannel implements AutoCloseable {
         }
         Metadata headers = new Metadata();
         headers.put(Rpc.EPOCH_HEADER, Long.toString(epochId));
-        Channel channel = ClientInterceptors.intercept(
-                channels.getChannel(latest.getKey()), MetadataUtils.newAttachHeadersInterceptor(headers));
-        return new Leader(latest.getValue(), channel, ConcurrentHashMap.newKeySet());
+        return new Leader(
+                latest.getValue(),
+                latest.getKey(),
+                MetadataUtils.newAttachHeadersInterceptor(headers),
+                ConcurrentHashMap.newKeySet());
     }
 
     @Override

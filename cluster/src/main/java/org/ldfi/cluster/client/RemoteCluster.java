@@ -2,6 +2,8 @@ package org.ldfi.cluster.client;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.ClientService;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.cluster.config.ClusterDirectory;
@@ -14,9 +16,12 @@ import org.ldfi.cluster.tls.Role;
 public final class RemoteCluster implements AutoCloseable {
     private final CoordinatorChannels channels;
     private final LeaderChannel leaderChannel;
+    private final Supplier<CoordinatorChannels> channelOpener;
+    private @Nullable CoordinatorChannels bulkChannels;
 
-    private RemoteCluster(CoordinatorChannels channels) {
-        this.channels = channels;
+    private RemoteCluster(Supplier<CoordinatorChannels> channelOpener) {
+        this.channelOpener = channelOpener;
+        this.channels = channelOpener.get();
         this.leaderChannel = new LeaderChannel(channels);
     }
 
@@ -26,15 +31,18 @@ public final class RemoteCluster implements AutoCloseable {
     }
 
     public static RemoteCluster connect(ClusterDirectory directory, Role role) {
-        return new RemoteCluster(CoordinatorChannels.open(directory, role));
+        return new RemoteCluster(() -> CoordinatorChannels.open(directory, role));
     }
 
     public ClientService getClient() {
         return new RemoteClientService(leaderChannel);
     }
 
-    public WorkerService getWorkerService() {
-        return new RemoteWorkerService(leaderChannel);
+    public synchronized WorkerService getWorkerService() {
+        if (bulkChannels == null) {
+            bulkChannels = channelOpener.get();
+        }
+        return new RemoteWorkerService(leaderChannel, bulkChannels);
     }
 
     public CoordinatorChannels getChannels() {
@@ -52,7 +60,10 @@ public final class RemoteCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         leaderChannel.close();
+        if (bulkChannels != null) {
+            bulkChannels.close();
+        }
     }
 }

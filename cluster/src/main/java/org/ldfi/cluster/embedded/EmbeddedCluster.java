@@ -49,7 +49,7 @@ public final class EmbeddedCluster implements AutoCloseable {
             resources.push(archiveStore::deleteBlobs);
             LocalLog log = new LocalLog(directory.resolve("log"));
             ThreadEventLoop loop = new ThreadEventLoop("coordinator");
-            Coordinator coordinator = new Coordinator(log, loop, archiveStore, CoordinatorOptions.DEFAULT);
+            Coordinator coordinator = new Coordinator(log, loop, loop, archiveStore, CoordinatorOptions.DEFAULT);
             resources.push(loop::close);
             resources.push(coordinator::stopLeading);
             resources.push(log);

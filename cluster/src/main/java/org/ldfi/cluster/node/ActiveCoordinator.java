@@ -23,23 +23,30 @@ record ActiveCoordinator(
         Replica replica,
         FileArchiveStore archive,
         Coordinator coordinator,
-        ThreadEventLoop eventLoop)
+        ThreadEventLoop eventLoop,
+        ThreadEventLoop chunkLoop)
         implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ActiveCoordinator.class);
 
     static ActiveCoordinator create(
-            Member member, NodeState identity, Rejoin.Admission admission, LongConsumer leadershipListener)
+            Member member,
+            NodeState identity,
+            Rejoin.Admission admission,
+            LongConsumer logTrafficListener,
+            LongConsumer leadershipListener)
             throws IOException {
-        RatisLog log = new RatisLog(member.selectPeers(admission.voters()));
+        RatisLog log = new RatisLog(member.selectPeers(admission.voters()), logTrafficListener);
         var archive = new FileArchiveStore(member.store().getDataDirectory().resolve("archive"));
         ThreadEventLoop eventLoop = new ThreadEventLoop("coordinator");
+        ThreadEventLoop chunkLoop = new ThreadEventLoop("chunks");
         Coordinator coordinator = new Coordinator(
                 log,
                 eventLoop,
+                chunkLoop,
                 archive,
                 CoordinatorOptions.DEFAULT.withMinWorkers(member.config().minWorkers()));
         Replica replica = new Replica(member, identity, admission, log, coordinator, leadershipListener);
-        return new ActiveCoordinator(admission, replica, archive, coordinator, eventLoop);
+        return new ActiveCoordinator(admission, replica, archive, coordinator, eventLoop, chunkLoop);
     }
 
     /**
@@ -77,7 +84,8 @@ record ActiveCoordinator(
 
     @Override
     public void close() throws IOException {
-        try (eventLoop) {
+        try (eventLoop;
+                chunkLoop) {
             replica.close();
         }
     }

@@ -21,6 +21,8 @@ import org.ldfi.cluster.thread.Threads;
 record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metrics) {
     /** A reply completes under the coordinator's lock, which should not be held while it is serialized. */
     private static final Executor REPLY_EXECUTOR = Executors.newSingleThreadExecutor(Threads.createFactory("reply"));
+    /** Replies that may be large have their own thread, so that no poll reply waits for one. */
+    private static final Executor BULK_EXECUTOR = Executors.newSingleThreadExecutor(Threads.createFactory("bulk"));
 
     ServerServiceDefinition createWorkService() {
         return ServerServiceDefinition.builder(WorkGrpc.getServiceDescriptor())
@@ -28,7 +30,7 @@ record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metric
                 .addMethod(bindMethod(
                         WorkGrpc.getReportMethod(),
                         (to, request) -> metrics.measureCall(() -> to.reportResults(request))))
-                .addMethod(bindMethod(WorkGrpc.getGetDefinitionMethod(), Coordinator::getDefinition))
+                .addMethod(bindMethod(WorkGrpc.getFetchChunksMethod(), (to, request) -> to.fetchChunks(request, 0)))
                 .addMethod(bindMethod(WorkGrpc.getLeaveMethod(), Coordinator::leaveCluster))
                 .build();
     }
@@ -56,12 +58,14 @@ record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metric
 
     private <Q, R> ServerMethodDefinition<Q, R> bindMethod(
             MethodDescriptor<Q, R> method, BiFunction<Coordinator, Q, CompletableFuture<R>> handler) {
+        boolean isBulk = CampaignsGrpc.SERVICE_NAME.equals(method.getServiceName())
+                || method.equals(WorkGrpc.getFetchChunksMethod());
         return ServerMethodDefinition.create(
                 method,
                 ServerCalls.asyncUnaryCall((request, observer) -> Rpc.sendReply(
                         observer,
                         CompletableFuture.completedFuture(request)
                                 .thenCompose(value -> handler.apply(coordinator.get(), value))
-                                .whenCompleteAsync((reply, failure) -> {}, REPLY_EXECUTOR))));
+                                .whenCompleteAsync((reply, failure) -> {}, isBulk ? BULK_EXECUTOR : REPLY_EXECUTOR))));
     }
 }

@@ -54,8 +54,9 @@ public record CoordinatorNode(
             new DataDirectoryRecord(directory, name).recordStart(dataDirectory);
             checkRaftPort(new InetSocketAddress(host, address.raftPort()));
             Member member = new Member(config, address, host, credentials, store, peers);
-            Lifecycle lifecycle = new Lifecycle(member);
-            Server server = startServer(member, lifecycle, metrics.getRegistry());
+            TrafficMetrics traffic = new TrafficMetrics(metrics.getRegistry());
+            Lifecycle lifecycle = new Lifecycle(member, traffic::recordLogBytes);
+            Server server = startServer(member, lifecycle, metrics.getRegistry(), traffic);
             try {
                 new CoordinatorGauges(lifecycle, metrics.getRegistry()).registerAll();
                 metrics.start(() -> {
@@ -83,11 +84,13 @@ public record CoordinatorNode(
         }
     }
 
-    private static Server startServer(Member member, Lifecycle lifecycle, MeterRegistry registry) {
+    private static Server startServer(
+            Member member, Lifecycle lifecycle, MeterRegistry registry, TrafficMetrics traffic) {
         var endpoints = new CampaignEndpoints(() -> lifecycle.getActive().coordinator(), new ReportMetrics(registry));
         var address = new InetSocketAddress(member.bindHost(), member.address().port());
         try {
             return Transport.createServerBuilder(address, member.credentials())
+                    .addStreamTracerFactory(traffic)
                     .addService(endpoints.createWorkService())
                     .addService(endpoints.createCampaignsService())
                     .addService(lifecycle.getDiscovery())

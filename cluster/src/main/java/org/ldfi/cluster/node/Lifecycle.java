@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
@@ -34,6 +35,7 @@ final class Lifecycle {
     private static final long CLOSE_TIMEOUT_S = 60;
 
     private final Member member;
+    private final LongConsumer logTrafficListener;
     private final NodeState identity;
     private final DiscoveryEndpoint discovery;
     private final AtomicReference<@Nullable RecoverRequest> recovery = new AtomicReference<>();
@@ -41,7 +43,8 @@ final class Lifecycle {
     private volatile @Nullable Rejoin rejoin;
     private volatile @Nullable ActiveCoordinator active;
 
-    Lifecycle(Member member) {
+    Lifecycle(Member member, LongConsumer logTrafficListener) {
+        this.logTrafficListener = logTrafficListener;
         this.member = member;
         this.identity = NodeState.newBuilder()
                 .setName(member.getName())
@@ -129,7 +132,7 @@ final class Lifecycle {
             throws IOException, InterruptedException {
         Epoch epoch = admission.epoch();
         inactiveState = identity;
-        ActiveCoordinator started = ActiveCoordinator.create(member, identity, admission, term -> {
+        ActiveCoordinator started = ActiveCoordinator.create(member, identity, admission, logTrafficListener, term -> {
             LOGGER.info(term == 0 ? "no longer the leader" : "the leader of term " + term);
             discovery.announceLeadership(epoch, term);
         });

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
@@ -29,9 +30,12 @@ public final class RatisLog implements ReplicatedLog {
             CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final CoordinatorChannels peers;
+    private final LongConsumer trafficListener;
     private volatile @Nullable Replica replica;
 
-    public RatisLog(CoordinatorChannels peers) {
+    /** {@code trafficListener} receives the bytes of each appended entry, times the number of followers. */
+    public RatisLog(CoordinatorChannels peers, LongConsumer trafficListener) {
+        this.trafficListener = trafficListener;
         this.peers = peers;
     }
 
@@ -49,6 +53,7 @@ public final class RatisLog implements ReplicatedLog {
 
     @Override
     public CompletableFuture<Void> appendEntry(ByteString entry) {
+        trafficListener.accept((long) entry.size() * peers.getNames().size());
         return getReplica().appendEntry(entry);
     }
 

@@ -148,6 +148,7 @@ public final class Replica implements Closeable {
                 .setTerm(term)
                 .setLastEntry(lastEntry)
                 .setCommitIndex(raftLog.getLastCommittedIndex())
+                .setAppliedIndex(stateMachine.getAppliedIndex())
                 .setLeader(leaderTerm != 0 && leaderTerm == term);
         monitors.stream()
                 .filter(monitor -> monitor.getState().isEmpty())
@@ -235,8 +236,12 @@ public final class Replica implements Closeable {
     private void checkProgress(List<NodeState> peers) throws IOException {
         long appliedIndex = stateMachine.getAppliedIndex();
         boolean isLeading = division.getInfo().isLeader();
-        if (leaderStall.isStalled(
-                appliedIndex, isLeading && division.getRaftLog().getNextIndex() - 1 > appliedIndex)) {
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
+        // If every coordinator is still applying the same entry, a successor would be no faster.
+        boolean isStuck = commitIndex > appliedIndex
+                ? peers.stream().anyMatch(peer -> peer.getAppliedIndex() > appliedIndex)
+                : division.getRaftLog().getNextIndex() - 1 > appliedIndex;
+        if (leaderStall.isStalled(appliedIndex, isLeading && isStuck)) {
             LOGGER.warn("stepping down, because entry {} is not committed and applied", appliedIndex + 1);
             server.transferLeadership(new TransferLeadershipRequest(
                     clientId,
@@ -247,7 +252,6 @@ public final class Replica implements Closeable {
                     RatisSettings.MAX_ELECTION_TIMEOUT_MS));
         }
         // A follower restarts only if it could rejoin at once.
-        long commitIndex = division.getRaftLog().getLastCommittedIndex();
         boolean isBehind = peers.size() == monitors.size()
                 && peers.stream().anyMatch(peer -> peer.getLeader() && peer.getCommitIndex() > commitIndex);
         if (followerStall.isStalled(commitIndex, isBehind)) {

@@ -37,6 +37,11 @@ final class CampaignQueue implements TaskListener {
     private static final int SLOTS_PER_COPIED_TASK = 20;
 
     private static final long DEMAND_WINDOW_MS = 30_000;
+    /** An experiment that takes this long is waiting for its target: reducing a trace takes tens of milliseconds. */
+    private static final long MIN_WAITING_COST_US = 1_000_000;
+    /** A campaign is short until it has had 20 minutes of one worker, which at 36 s buys its first two rounds. */
+    private static final long MAX_SHORT_TIME_US = 1_200_000_000;
+
     private static final Comparator<TaskEntry> ORDER =
             (left, right) -> Task.DISPATCH_ORDER.compare(left.task, right.task);
 
@@ -44,7 +49,16 @@ final class CampaignQueue implements TaskListener {
     final Search search;
     /** The worker time that this campaign has been charged, in fair-queueing virtual time. */
     long virtualTimeUs;
+    /** The worker time that this campaign has had or is expected to need for its leases, in all and before its turn. */
+    long usedTimeUs;
 
+    long usedTimeBeforeTurnUs;
+    /** The position of the campaign's turn. Among campaigns that are not short, the lowest goes first. */
+    long turnNumber;
+    /** True until a result has shown that the target has its own clock, so that a busy processor changes no answer. */
+    boolean runsInRealTime;
+
+    int readyJobCount;
     int leaseCount;
     /** The leases that are not part of a batch, each of which occupies a slot. */
     int slotLeaseCount;
@@ -72,6 +86,9 @@ final class CampaignQueue implements TaskListener {
         this.search = campaign.getSearch();
         this.experimentCost = new CostEstimate(
                 Math.max(INITIAL_COST_US, campaign.getDefinition().getExperimentDelayMs() * 1000));
+        this.usedTimeUs = campaign.getWorkerTimeUs();
+        this.usedTimeBeforeTurnUs = usedTimeUs;
+        this.runsInRealTime = campaign.needsTargetChecks();
         search.setTaskListener(this);
         if (isInherited) {
             inheritedEntries.addAll(readyEntries);
@@ -141,6 +158,10 @@ final class CampaignQueue implements TaskListener {
         return campaign.isRunning() && search.equals(campaign.getSearch());
     }
 
+    boolean isRunning() {
+        return search.getStatus() == Search.Status.RUNNING;
+    }
+
     boolean isComplete() {
         return search.getStatus() == Search.Status.COMPLETE;
     }
@@ -151,13 +172,31 @@ final class CampaignQueue implements TaskListener {
     }
 
     boolean hasWork() {
-        return (!readyEntries.isEmpty() || !overdueEntries.isEmpty()) && search.getStatus() == Search.Status.RUNNING;
+        return (!readyEntries.isEmpty() || !overdueEntries.isEmpty()) && isRunning();
     }
 
     /** Returns whether the most urgent task that is ready or overdue is a solver job. */
     boolean startsWithJob() {
         return hasWork()
                 && (readyEntries.isEmpty() ? overdueEntries.get(0) : readyEntries.first()).task instanceof Task.Solve;
+    }
+
+    boolean isShort() {
+        return usedTimeUs < MAX_SHORT_TIME_US;
+    }
+
+    /** Returns whether {@code task} is an experiment that leaves its processor idle, and that a solver job cannot disturb. */
+    boolean isWaiting(Task task) {
+        return task instanceof Task.Run && hasWaitingExperiments();
+    }
+
+    /** Returns whether a task is ready that may share a slot. */
+    boolean hasSharingTask() {
+        return hasWork() && (readyJobCount > 0 || hasWaitingExperiments() || startsWithJob());
+    }
+
+    boolean hasWaitingExperiments() {
+        return !runsInRealTime && experimentCost.getMeanUs() >= MIN_WAITING_COST_US;
     }
 
     boolean startsWithBatch() {
@@ -168,19 +207,20 @@ final class CampaignQueue implements TaskListener {
         return readyEntries.size();
     }
 
-    /** Returns the most urgent task that {@code isEligible}; without one, an overdue task if {@code allowsCopy}. */
+    /** Returns the most urgent task that {@code isEligible}; without one, an overdue task that {@code allowsCopy}. */
     @Nullable
-    TaskEntry findNextEntry(Predicate<TaskEntry> isEligible, boolean allowsCopy, long nowMs) {
+    TaskEntry findNextEntry(Predicate<TaskEntry> isEligible, Predicate<TaskEntry> allowsCopy, long nowMs) {
         for (TaskEntry entry : readyEntries) {
             if (isEligible.test(entry)) {
                 return entry;
             }
         }
-        if (!allowsCopy) {
-            return null;
-        }
+
         overdueEntries.removeIf(entry -> !leasedEntries.contains(entry) || !isOverdue(entry, nowMs));
-        return overdueEntries.stream().filter(isEligible).findFirst().orElse(null);
+        return overdueEntries.stream()
+                .filter(allowsCopy.and(isEligible))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Finds the leases that have taken much longer than expected, so that an idle worker runs a copy. */
@@ -219,6 +259,12 @@ final class CampaignQueue implements TaskListener {
         return task instanceof Task.Run run && !run.freshTarget() && experimentCost.getMeanUs() < BATCH_COST_LIMIT_US;
     }
 
+    /** Charges the campaign for worker time, or refunds it. */
+    void chargeTime(long timeUs) {
+        virtualTimeUs += timeUs;
+        usedTimeUs += timeUs;
+    }
+
     /** Counts only the first result of a task, so that a slow worker does not raise what is expected of the others. */
     void recordCost(TaskEntry entry, long elapsedUs) {
         if (entry.firstResultUs < 0) {
@@ -242,6 +288,9 @@ final class CampaignQueue implements TaskListener {
             readyEntries.add(entry);
         } else if (!isReady && entry.ready) {
             readyEntries.remove(entry);
+        }
+        if (entry.task instanceof Task.Solve && isReady != entry.ready) {
+            readyJobCount += isReady ? 1 : -1;
         }
         entry.ready = isReady;
     }

@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.ClientService;
@@ -21,6 +23,9 @@ import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CancelRequest;
+import org.ldfi.campaign.proto.Chunk;
+import org.ldfi.campaign.proto.ChunkReply;
+import org.ldfi.campaign.proto.ChunkRequest;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.ClusterStatusRequest;
 import org.ldfi.campaign.proto.DefinitionRequest;
@@ -40,6 +45,7 @@ import org.ldfi.campaign.proto.StatusRequest;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.campaign.transfer.ChunkServer;
 import org.ldfi.solver.SolverCodec;
 
 /**
@@ -55,14 +61,22 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     private final EventLoop loop;
     private final CoordinatorOptions options;
     private final CampaignStateMachine state;
+    private final ChunkServer chunkServer;
     private final Set<CompletableFuture<?>> pendingCalls = new ReferenceLinkedOpenHashSet<>();
     private @Nullable Leader leader;
 
-    public Coordinator(ReplicatedLog log, EventLoop loop, ArchiveStore archiveStore, CoordinatorOptions options) {
+    /** {@code chunkLoop} compresses chunks. It may be {@code loop} if no poll has to be answered in time. */
+    public Coordinator(
+            ReplicatedLog log,
+            EventLoop loop,
+            EventLoop chunkLoop,
+            ArchiveStore archiveStore,
+            CoordinatorOptions options) {
         this.log = log;
         this.loop = loop;
         this.options = options;
         this.state = new CampaignStateMachine(archiveStore);
+        this.chunkServer = new ChunkServer(this::selectChunks, chunkLoop);
     }
 
     @Override
@@ -121,6 +135,12 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
         return callLeader(current -> current.acceptReports(request));
     }
 
+    /** A follower answers this call too. */
+    @Override
+    public CompletableFuture<ChunkReply> fetchChunks(ChunkRequest request, int serverRank) {
+        return chunkServer.fetchChunks(request);
+    }
+
     @Override
     public CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request) {
         return callLeader(current -> current.acceptLeave(request));
@@ -164,6 +184,17 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     @Override
     public CompletableFuture<ClusterStatus> changeMembership(MembershipRequest request) {
         return callLeader(current -> current.changeMembership(request));
+    }
+
+    private Optional<List<Supplier<Chunk>>> selectChunks(ChunkRequest request) {
+        synchronized (lock) {
+            if (!state.containsPosition(request.getPosition())) {
+                return Optional.empty();
+            }
+            return Optional.of(state.findRunningCampaign(request.getCampaignId())
+                    .map(campaign -> campaign.getBlobs().selectChunks(request))
+                    .orElse(List.of()));
+        }
     }
 
     private <T> CompletableFuture<T> callLeader(Function<Leader, CompletableFuture<T>> call) {

@@ -11,6 +11,8 @@ import org.ldfi.campaign.proto.Retention;
  * @param silenceTimeoutMs a worker that has not polled again this long after a reply loses its leases
  * @param evictionTimeoutMs a worker that has not polled for this long is removed from the membership
  * @param barrierTimeoutMs the longest time from the start of a barrier to the proposal of its verdicts
+ * @param maxInlineBytes a blob that is smaller travels in the poll reply, and not as chunks
+ * @param maxRunningBytes the most that all running campaigns may store; beyond it, the largest one ends
  */
 public record CoordinatorOptions(
         int minWorkers,
@@ -18,13 +20,22 @@ public record CoordinatorOptions(
         long silenceTimeoutMs,
         long evictionTimeoutMs,
         long barrierTimeoutMs,
+        int maxInlineBytes,
+        long maxRunningBytes,
         Retention retention) {
+    /** A call for chunks costs a coordinator about as much as sending this many bytes. */
+    private static final int MAX_INLINE_BYTES = 2048;
+    /** A search takes up to about twice its stored bytes of the heap, and the collector needs the other half. */
+    private static final int HEAP_BYTES_PER_STORED_BYTE = 4;
+
     public static final CoordinatorOptions DEFAULT = new CoordinatorOptions(
             1,
             1_000,
             2_000,
             8_000,
             2_000,
+            MAX_INLINE_BYTES,
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STORED_BYTE,
             Retention.newBuilder()
                     .setMaxCampaignCount(400)
                     .setMaxBytes(1L << 30)
@@ -33,11 +44,49 @@ public record CoordinatorOptions(
 
     public CoordinatorOptions withMinWorkers(int count) {
         return new CoordinatorOptions(
-                count, heartbeatIntervalMs, silenceTimeoutMs, evictionTimeoutMs, barrierTimeoutMs, retention);
+                count,
+                heartbeatIntervalMs,
+                silenceTimeoutMs,
+                evictionTimeoutMs,
+                barrierTimeoutMs,
+                maxInlineBytes,
+                maxRunningBytes,
+                retention);
     }
 
     public CoordinatorOptions withRetention(Retention limits) {
         return new CoordinatorOptions(
-                minWorkers, heartbeatIntervalMs, silenceTimeoutMs, evictionTimeoutMs, barrierTimeoutMs, limits);
+                minWorkers,
+                heartbeatIntervalMs,
+                silenceTimeoutMs,
+                evictionTimeoutMs,
+                barrierTimeoutMs,
+                maxInlineBytes,
+                maxRunningBytes,
+                limits);
+    }
+
+    public CoordinatorOptions withMaxInlineBytes(int byteCount) {
+        return new CoordinatorOptions(
+                minWorkers,
+                heartbeatIntervalMs,
+                silenceTimeoutMs,
+                evictionTimeoutMs,
+                barrierTimeoutMs,
+                byteCount,
+                maxRunningBytes,
+                retention);
+    }
+
+    public CoordinatorOptions withMaxRunningBytes(long byteCount) {
+        return new CoordinatorOptions(
+                minWorkers,
+                heartbeatIntervalMs,
+                silenceTimeoutMs,
+                evictionTimeoutMs,
+                barrierTimeoutMs,
+                maxInlineBytes,
+                byteCount,
+                retention);
     }
 }

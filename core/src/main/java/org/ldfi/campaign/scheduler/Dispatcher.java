@@ -12,22 +12,20 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.state.Campaign;
-import org.ldfi.solver.Search;
 import org.ldfi.solver.Task;
 
 /**
- * Chooses which worker gets which task. Campaigns share the workers by start-time fair queueing on worker time. Idle
- * slots are filled first, one task or one batch of cheap experiments for each worker in turn.
+ * Chooses which worker gets which task, in the {@link CampaignOrder}. Idle slots are filled first, one task or one batch
+ * of cheap experiments for each worker in turn. Workers that hold lineage go first, so that few have to fetch it. Then
+ * solver jobs and experiments that only wait are paired in one slot.
  *
  * <p>A JVM runs the solver several times faster once it has compiled it. So the workers that have run solver jobs get
  * jobs first and experiments last (journal/scaling.md). A slow worker gets a task only if no other is idle.
  */
 final class Dispatcher {
-    /** Tasks cannot be preempted, so one that costs more than this may not take another campaign's share. */
-    private static final long RESERVATION_COST_LIMIT_US = 500_000;
-
     private static final Comparator<Session> JOB_TIME_ORDER = Comparator.comparingLong(session -> session.jobTimeUs);
 
     final CommitWindow commitWindow = new CommitWindow();
@@ -39,7 +37,8 @@ final class Dispatcher {
     /** The sessions whose poll is outstanding and that may have room for a task, longest waiting first. */
     private final Set<Session> candidates = new LinkedHashSet<>();
 
-    private long virtualTimeUs;
+    private final CampaignOrder order = new CampaignOrder(queuesById.values());
+
     private int liveSlotCount;
     private long nowMs;
     /** Whether the commit window allows no further batch. */
@@ -50,7 +49,7 @@ final class Dispatcher {
         this.term = term;
         this.sessions = sessions;
         for (Campaign campaign : term.state.getRunningCampaigns()) {
-            queuesById.put(campaign.getId(), new CampaignQueue(campaign, true, term.getTimeMs()));
+            addQueue(campaign, true);
         }
     }
 
@@ -77,7 +76,7 @@ final class Dispatcher {
         });
         for (Campaign campaign : term.state.getRunningCampaigns()) {
             if (!queuesById.containsKey(campaign.getId())) {
-                queuesById.put(campaign.getId(), new CampaignQueue(campaign, false, term.getTimeMs()));
+                addQueue(campaign, false);
                 hasChanged = true;
             }
         }
@@ -114,6 +113,7 @@ final class Dispatcher {
         }
         List<Session> idle = new ArrayList<>();
         List<Session> busy = new ArrayList<>();
+        List<Session> cold = new ArrayList<>();
         List<Session> solvers = new ArrayList<>();
         List<Session> slow = new ArrayList<>();
         assignJobs(served);
@@ -127,16 +127,18 @@ final class Dispatcher {
                 slow.add(session);
             } else if (session.jobTimeUs > 0) {
                 solvers.add(session);
+            } else if (!session.holdsLineage()) {
+                cold.add(session);
             } else if (serveSession(session)) {
                 served.add(session);
                 idle.add(session);
             }
         }
         solvers.sort(JOB_TIME_ORDER);
-        solvers.addAll(idle);
-        fillSessions(solvers, Session::hasFreeSlot, served);
+        fillSessions(Stream.of(cold, solvers, idle).flatMap(List::stream).toList(), Session::hasFreeSlot, served);
         fillSessions(slow, Session::hasFreeSlot, served);
         fillSessions(busy, session -> session.hasBatchRoom(1), served);
+        assignSharedSlots(served);
         candidates.removeAll(served);
         return served;
     }
@@ -163,22 +165,43 @@ final class Dispatcher {
         }
     }
 
-    /** While the next task is a solver job, gives it to the idle worker that has run jobs for longest. */
+    /** While the next task is a solver job, gives it to the worker with an idle processor that has run jobs for longest. */
     private void assignJobs(Set<Session> served) {
         if (queuesById.values().stream().noneMatch(CampaignQueue::startsWithJob)) {
             return;
         }
-        List<Session> solvers = candidates.stream()
-                .filter(session -> session.jobTimeUs > 0 && session.isWaiting() && session.hasFreeSlot())
+        List<Session> solvers = sessions.getSessions().stream()
+                .filter(session -> session.jobTimeUs > 0 && session.isWaiting() && session.hasSlotForJob())
                 .sorted(JOB_TIME_ORDER.reversed())
                 .toList();
         for (Session session : solvers) {
-            TaskEntry entry = chooseTask(session);
-            if (entry == null || !(entry.task instanceof Task.Solve)) {
-                return;
+            TaskEntry entry =
+                    chooseTask(session, CampaignQueue::startsWithJob, next -> next.task instanceof Task.Solve);
+            if (entry != null) {
+                grantTask(session, entry);
+                served.add(session);
             }
-            grantTask(session, entry);
-            served.add(session);
+        }
+    }
+
+    /** Gives a solver job to each slot whose experiment only waits, and such an experiment to each slot with a job. */
+    private void assignSharedSlots(Set<Session> served) {
+        if (queuesById.values().stream().noneMatch(CampaignQueue::hasSharingTask)) {
+            return;
+        }
+        for (Session session : sessions.getSessions()) {
+            while (session.isWaiting() && !session.slow && !session.hasFreeSlot()) {
+                TaskEntry entry = chooseTask(
+                        session,
+                        queue -> ((queue.readyJobCount > 0 || queue.startsWithJob()) && session.hasSlotForJob())
+                                || (queue.hasWaitingExperiments() && session.hasSlotForWaitingExperiment()),
+                        session::hasSlotFor);
+                if (entry == null) {
+                    break;
+                }
+                grantTask(session, entry);
+                served.add(session);
+            }
         }
     }
 
@@ -207,29 +230,34 @@ final class Dispatcher {
         return true;
     }
 
-    /** A worker that is short of memory loads another campaign only if it would be idle otherwise. */
     private @Nullable TaskEntry chooseTask(Session session) {
+        return chooseTask(session, queue -> true, entry -> true);
+    }
+
+    /** A worker that is short of memory loads another campaign only if it would be idle otherwise. */
+    private @Nullable TaskEntry chooseTask(
+            Session session, Predicate<CampaignQueue> isAllowed, Predicate<TaskEntry> fitsSlot) {
         if (session.poll.getIsShortOfMemory()) {
-            TaskEntry entry = chooseTask(session, session::holdsCampaign);
+            TaskEntry entry = findFirstTask(session, isAllowed.and(session::holdsCampaign), fitsSlot);
             if (entry != null || session.getLeaseCount() > 0) {
                 return entry;
             }
         }
-        return chooseTask(session, queue -> true);
+        return findFirstTask(session, isAllowed, fitsSlot);
     }
 
-    private @Nullable TaskEntry chooseTask(Session session, Predicate<CampaignQueue> isAllowed) {
+    private @Nullable TaskEntry findFirstTask(
+            Session session, Predicate<CampaignQueue> isAllowed, Predicate<TaskEntry> fitsSlot) {
         TaskEntry chosen = null;
         for (CampaignQueue queue : queuesById.values()) {
-            if (!hasWork(queue) || session.isBackingOff(queue, nowMs) || !isAllowed.test(queue)) {
+            if (!isAllowed.test(queue) || !hasWork(queue) || session.isBackingOff(queue, nowMs)) {
                 continue;
             }
-            // A campaign earns no credit while it has no work.
-            queue.virtualTimeUs = Math.max(queue.virtualTimeUs, virtualTimeUs);
-            if (chosen == null || queue.virtualTimeUs < chosen.queue.virtualTimeUs) {
-                TaskEntry entry =
-                        queue.findNextEntry(next -> retries.isEligible(session, next), session.hasFreeSlot(), nowMs);
-                if (entry != null && fitsWorker(session, entry) && !needsReservedSlot(entry)) {
+            order.updateVirtualTime(queue);
+            if (chosen == null || CampaignOrder.precedes(queue, chosen.queue)) {
+                TaskEntry entry = queue.findNextEntry(
+                        fitsSlot.and(next -> retries.isEligible(session, next)), session::hasSlotFor, nowMs);
+                if (entry != null && fitsWorker(session, entry) && !needsReservedSlot(session, entry)) {
                     chosen = entry;
                 }
             }
@@ -238,9 +266,15 @@ final class Dispatcher {
     }
 
     private void grantTask(Session session, TaskEntry entry) {
-        virtualTimeUs = entry.queue.virtualTimeUs;
+        order.recordGrant(entry.queue, liveSlotCount);
         session.addLease(entry, nowMs);
         session.grantedEntries.add(entry);
+    }
+
+    private void addQueue(Campaign campaign, boolean isInherited) {
+        CampaignQueue queue = new CampaignQueue(campaign, isInherited, term.getTimeMs());
+        queuesById.put(campaign.getId(), queue);
+        order.startTurn(queue);
     }
 
     private boolean fitsWorker(Session session, TaskEntry entry) {
@@ -253,26 +287,11 @@ final class Dispatcher {
                 < (long) session.getSlotCount() * (queue.getReadyCount() + queue.leaseCount);
     }
 
-    /**
-     * A campaign between two rounds has no task for a moment. If a larger one then filled its slots with long
-     * experiments, each of its rounds would wait for those to end; so its recent demand stays reserved, up to its share.
-     */
-    private boolean needsReservedSlot(TaskEntry entry) {
-        CampaignQueue queue = entry.queue;
-        if (queuesById.size() == 1 || queue.estimateCostUs(entry.task) < RESERVATION_COST_LIMIT_US) {
-            return false;
-        }
-        int share = liveSlotCount / queuesById.size();
-        if (queue.slotLeaseCount < Math.max(1, share)) {
-            return false;
-        }
-        int freeSlotCount = liveSlotCount;
-        for (CampaignQueue other : queuesById.values()) {
-            boolean mayNeedSlots = !other.equals(queue) && other.search.getStatus() == Search.Status.RUNNING;
-            int reservedCount = mayNeedSlots ? Math.min(share, other.updatePeakDemand(nowMs)) : 0;
-            freeSlotCount -= Math.max(other.slotLeaseCount, reservedCount);
-        }
-        return freeSlotCount <= 0;
+    /** A solver job takes no slot from an experiment that only waits. */
+    private boolean needsReservedSlot(Session session, TaskEntry entry) {
+        boolean sharesSlot =
+                entry.task instanceof Task.Solve && (entry.queue.hasWaitingExperiments() || !session.hasFreeSlot());
+        return !sharesSlot && order.needsReservedSlot(entry, liveSlotCount, nowMs);
     }
 
     private boolean hasWork() {

@@ -3,8 +3,10 @@ package org.ldfi.campaign.scheduler;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -48,6 +50,7 @@ final class Leader {
     final Term term;
     private final Proposer proposer;
     private final Scheduler scheduler;
+    private final SizeLimit sizeLimit;
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private final List<StatusWait> statusWaits = new ArrayList<>();
     private long lastTimeEntryMs;
@@ -58,6 +61,7 @@ final class Leader {
         this.term = term;
         this.proposer = new Proposer(term);
         this.scheduler = new Scheduler(term, proposer);
+        this.sizeLimit = new SizeLimit(term, proposer);
         term.execute(this::proposeStart);
     }
 
@@ -106,8 +110,31 @@ final class Leader {
         Submissions.validateDefinition(request.getDefinition());
         Submission.Builder submission =
                 Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
-        return proposer.proposeCommand(Command.newBuilder().setSubmission(submission))
-                .thenApply(SubmitReply.class::cast);
+        CompletableFuture<SubmitReply> reply = new CompletableFuture<>();
+        proposeSubmission(submission.build(), reply);
+        return reply;
+    }
+
+    /** Before a campaign is resumed, its history is replayed in entries of their own, so that none takes long. */
+    private void proposeSubmission(Submission submission, CompletableFuture<SubmitReply> reply) {
+        Optional<Campaign> unreplayed = term.state.findCampaignToReplay(submission.getRequest());
+        if (unreplayed.isEmpty()) {
+            Futures.forwardOutcome(
+                    proposer.proposeCommand(Command.newBuilder().setSubmission(submission))
+                            .thenApply(SubmitReply.class::cast),
+                    reply);
+            return;
+        }
+        term.executeAfter(
+                proposer.proposeCommand(Command.newBuilder()
+                        .setReplayCampaignId(unreplayed.get().getId())),
+                failure -> {
+                    if (failure == null) {
+                        proposeSubmission(submission, reply);
+                    } else {
+                        reply.completeExceptionally(failure);
+                    }
+                });
     }
 
     CompletableFuture<CampaignStatus> getStatus(StatusRequest request) {
@@ -121,12 +148,6 @@ final class Leader {
     }
 
     CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-        // A definition never changes, so only its absence needs a linearizable read.
-        for (Campaign campaign : term.state.getRunningCampaigns()) {
-            if (campaign.getId() == request.getCampaignId()) {
-                return CompletableFuture.completedFuture(campaign.getDefinition());
-            }
-        }
         return readState(() -> term.state.getCampaign(request.getCampaignId()).getDefinition());
     }
 
@@ -190,6 +211,7 @@ final class Leader {
     private void runTick() {
         term.schedule(Scheduler.TICK_INTERVAL_MS, this::runTick);
         scheduler.onTick();
+        sizeLimit.checkCampaigns();
         finishStatusWaits();
         long nowMs = term.getTimeMs();
         if (!term.state.getRunningCampaigns().isEmpty()

@@ -1,25 +1,34 @@
 package org.ldfi.campaign.scheduler;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.BlobKind;
 import org.ldfi.campaign.proto.CampaignUpdate;
 import org.ldfi.campaign.proto.HeldCampaign;
 import org.ldfi.campaign.proto.Lease;
+import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.transfer.CampaignBlobs;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.Task;
 
-/** Decides what a worker is sent besides its leases: lineage deltas, revocations and the ends of campaigns. */
+/** Decides what a worker is sent besides its leases: references to blobs, revocations and the ends of campaigns. */
 final class PollReplies {
-    /** Up to this many running campaigns, workers load each one before their first task of it. */
+    /**
+     * Up to this many running campaigns, workers load each definition before their first task of it, and those that hold
+     * some of its lineage fetch the rest before their next.
+     */
     private static final int MAX_PRELOADED_CAMPAIGN_COUNT = 2;
-    /** The limit on the deltas in one reply that no lease of it needs. */
-    private static final int MAX_PREFETCH_BYTES = 4 << 20;
 
     private final Dispatcher dispatcher;
+    private final int maxInlineBytes;
 
-    PollReplies(Dispatcher dispatcher) {
+    PollReplies(Dispatcher dispatcher, int maxInlineBytes) {
         this.dispatcher = dispatcher;
+        this.maxInlineBytes = maxInlineBytes;
     }
 
     /** Returns whether the worker holds a campaign that has ended, or lacks one that it should load. */
@@ -36,7 +45,7 @@ final class PollReplies {
     boolean hasNewDeltas(Session session) {
         for (HeldCampaign held : session.poll.getCampaignsList()) {
             CampaignQueue queue = dispatcher.findQueue(held.getCampaignId());
-            if (queue != null && held.getLineageVersion() < queue.search.getLineageVersion()) {
+            if (queue != null && shouldPrefetch(session, held, queue)) {
                 return true;
             }
         }
@@ -46,42 +55,60 @@ final class PollReplies {
     /** Returns the updates for the worker's outstanding poll, and consumes its granted leases. */
     List<CampaignUpdate> buildUpdates(Session session) {
         Map<Long, CampaignUpdate.Builder> updates = new LinkedHashMap<>();
+        Map<Long, HeldCampaign> heldById = new HashMap<>();
         for (HeldCampaign held : session.poll.getCampaignsList()) {
-            updates.put(
-                    held.getCampaignId(),
-                    CampaignUpdate.newBuilder()
-                            .setCampaignId(held.getCampaignId())
-                            .setFirstDeltaIndex(held.getLineageVersion()));
+            heldById.put(held.getCampaignId(), held);
+            getUpdate(updates, held.getCampaignId());
         }
         if (isPreloading(session)) {
-            dispatcher.getQueues().forEach(queue -> getUpdate(updates, queue));
+            dispatcher.getQueues().forEach(queue -> getUpdate(updates, queue.campaign.getId()));
         }
         for (TaskEntry entry : session.grantedEntries) {
-            getUpdate(updates, entry.queue)
-                    .addLeases(Lease.newBuilder()
-                            .setTask(SolverCodec.encodeTask(entry.task))
-                            .setFreshTarget(!entry.queue
-                                    .campaign
-                                    .getFailedAttempts()
-                                    .getFailures(entry.task.id())
-                                    .isEmpty()));
+            getUpdate(updates, entry.queue.campaign.getId()).addLeases(createLease(entry));
         }
         session.grantedEntries.clear();
         for (Session.HeldLease lease : session.getLeases()) {
             if (lease.entry().closed) {
-                getUpdate(updates, lease.entry().queue)
+                getUpdate(updates, lease.entry().queue.campaign.getId())
                         .addRevokedTaskIds(lease.entry().task.id());
             }
         }
-        return updates.values().stream().map(this::completeUpdate).toList();
+        return updates.values().stream()
+                .map(update -> completeUpdate(update, session, heldById.get(update.getCampaignId())))
+                .filter(update -> update.getEnded()
+                        || update.hasDefinition()
+                        || update.hasDeltas()
+                        || update.getLeasesCount() > 0
+                        || update.getRevokedTaskIdsCount() > 0)
+                .toList();
     }
 
-    private static CampaignUpdate.Builder getUpdate(Map<Long, CampaignUpdate.Builder> updates, CampaignQueue queue) {
+    private static CampaignUpdate.Builder getUpdate(Map<Long, CampaignUpdate.Builder> updates, long campaignId) {
         return updates.computeIfAbsent(
-                queue.campaign.getId(), id -> CampaignUpdate.newBuilder().setCampaignId(id));
+                campaignId, id -> CampaignUpdate.newBuilder().setCampaignId(id));
     }
 
-    private CampaignUpdate completeUpdate(CampaignUpdate.Builder update) {
+    private Lease.Builder createLease(TaskEntry entry) {
+        Campaign campaign = entry.queue.campaign;
+        Lease.Builder lease = Lease.newBuilder()
+                .setTask(SolverCodec.encodeTask(entry.task))
+                .setFreshTarget(!campaign.getFailedAttempts()
+                        .getFailures(entry.task.id())
+                        .isEmpty())
+                .setIsWaiting(entry.queue.isWaiting(entry.task));
+        int scriptIndex =
+                entry.task instanceof Task.Run run ? entry.queue.search.findScriptIndex(run.experiment()) : -1;
+        if (scriptIndex >= 0) {
+            lease.setAttachment(
+                    campaign.getBlobs().createReference(BlobKind.BLOB_KIND_SCRIPT, scriptIndex, maxInlineBytes));
+        } else if (entry.task instanceof Task.Solve job && job.job().size() >= maxInlineBytes) {
+            lease.setAttachment(campaign.getBlobs().createReference(BlobKind.BLOB_KIND_JOB, job.id(), maxInlineBytes));
+            lease.getTaskBuilder().setJob(ByteString.EMPTY);
+        }
+        return lease;
+    }
+
+    private CampaignUpdate completeUpdate(CampaignUpdate.Builder update, Session session, @Nullable HeldCampaign held) {
         CampaignQueue queue = dispatcher.findQueue(update.getCampaignId());
         if (queue == null) {
             return update.setEnded(true).build();
@@ -89,19 +116,22 @@ final class PollReplies {
         if (update.getLeasesCount() > 0 && queue.campaign.needsTargetChecks()) {
             update.setControlExperiment(queue.getControlExperiment());
         }
-        int version = update.getFirstDeltaIndex();
-        int latestVersion = queue.search.getLineageVersion();
-        if (version < latestVersion) {
-            long byteCount = 0;
-            for (ByteString delta : queue.search.getDeltas(version, latestVersion)) {
-                if (byteCount >= MAX_PREFETCH_BYTES && update.getLeasesCount() == 0) {
-                    break;
-                }
-                update.addDeltas(delta);
-                byteCount += delta.size();
-            }
+        CampaignBlobs blobs = queue.campaign.getBlobs();
+        if (held == null) {
+            update.setDefinition(blobs.createReference(BlobKind.BLOB_KIND_DEFINITION, 0, maxInlineBytes));
+        }
+        int version = held == null ? 0 : held.getLineageVersion();
+        if (update.getLeasesList().stream().anyMatch(lease -> lease.getTask().getLineageVersion() > version)
+                || (held != null && shouldPrefetch(session, held, queue))) {
+            update.setDeltas(blobs.createDeltaReference(version, maxInlineBytes));
         }
         return update.build();
+    }
+
+    private boolean shouldPrefetch(Session session, HeldCampaign held, CampaignQueue queue) {
+        return held.getLineageVersion() > 0
+                && held.getLineageVersion() < queue.search.getLineageVersion()
+                && isPreloading(session);
     }
 
     private boolean isPreloading(Session session) {

@@ -34,7 +34,7 @@ final class Scheduler {
 
     /** A gap between two ticks that is longer than this means that the leader itself was paused. */
     private static final long PAUSE_THRESHOLD_MS = 1_000;
-    /** Replies that carry only deltas are limited to about this many for each second, over all workers. */
+    /** Replies that only announce deltas are limited to about this many for each second, over all workers. */
     private static final int PREFETCH_REPLIES_PER_SECOND = 1_000;
 
     /** A revocation is repeated at this interval while its job keeps running. */
@@ -61,7 +61,7 @@ final class Scheduler {
         this.sessions = new SessionTable(term, proposer);
         this.retries = new RetryPolicy(term, proposer, sessions);
         this.dispatcher = new Dispatcher(term, sessions, retries);
-        this.replies = new PollReplies(dispatcher);
+        this.replies = new PollReplies(dispatcher, term.options.maxInlineBytes());
         this.gate = new VerdictGate(term, proposer, sessions, this::findStall, () -> answerPolls(session -> true));
         this.lastTickMs = term.getTimeMs();
         this.adoptionDeadlineMs = lastTickMs + term.options.silenceTimeoutMs();
@@ -287,10 +287,12 @@ final class Scheduler {
         }
         session.reply = null;
         session.lastActivityMs = term.getTimeMs();
-        reply.complete(PollReply.newBuilder()
+        PollReply answer = PollReply.newBuilder()
                 .addAllCampaigns(replies.buildUpdates(session))
                 .setBarrier(gate.getToken())
                 .setPosition(LogPosition.newBuilder().setLeaderNonce(term.nonce).setIndex(term.state.getAppliedIndex()))
-                .build());
+                .build();
+        session.lastReplyBytes = answer.getSerializedSize();
+        reply.complete(answer);
     }
 }

@@ -14,6 +14,8 @@ import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.solver.Task;
+import org.ldfi.solver.proto.JudgementMessage;
+import org.ldfi.solver.proto.OutcomeCode;
 
 /** What the leader knows about one start of one worker: its outstanding poll and its leases. */
 final class Session {
@@ -33,6 +35,10 @@ final class Session {
     CompletableFuture<PollReply> reply;
     /** When the last poll arrived or was answered. */
     long lastActivityMs;
+
+    int lastReplyBytes;
+    /** What the leader knew of the worker when it last went silent. */
+    String silenceCause = "its session was ended";
     /** False before the first poll and after a silence; the next poll's leases are then adopted. */
     boolean live;
     /** The total time of the solver jobs that this process has reported in this term, since it last was slow. */
@@ -47,11 +53,13 @@ final class Session {
     private final Map<LeaseKey, HeldLease> leases = new LinkedHashMap<>();
     private final Map<CampaignQueue, TargetFailures> targetFailuresByQueue = new HashMap<>();
     private int slotLeaseCount;
+    private int jobLeaseCount;
+    private int waitingLeaseCount;
     private long batchCostUs;
 
     private record LeaseKey(long campaignId, long taskId) {}
 
-    record HeldLease(TaskEntry entry, long startMs, long costUs, boolean isBatched) {}
+    record HeldLease(TaskEntry entry, long startMs, long costUs, boolean isBatched, boolean isWaiting) {}
 
     /** Consecutive failures to start or reach a campaign's target. */
     record TargetFailures(int failureCount, long retryAtMs, String message) {}
@@ -82,6 +90,33 @@ final class Session {
 
     boolean hasFreeSlot() {
         return leases.size() < getSlotCount();
+    }
+
+    /** Returns whether a slot is free, or holds only an experiment that waits. */
+    boolean hasSlotForJob() {
+        return hasSlotBeside(waitingLeaseCount);
+    }
+
+    /** Returns whether a slot is free, or holds only a solver job. */
+    boolean hasSlotForWaitingExperiment() {
+        return hasSlotBeside(jobLeaseCount);
+    }
+
+    /** Returns whether the worker can start {@code entry} at once, alone in a slot or beside another task. */
+    boolean hasSlotFor(TaskEntry entry) {
+        if (entry.task instanceof Task.Solve) {
+            return hasSlotForJob();
+        }
+        return entry.queue.isWaiting(entry.task) ? hasSlotForWaitingExperiment() : hasFreeSlot();
+    }
+
+    /** Returns whether the worker has fetched lineage of some campaign. */
+    boolean holdsLineage() {
+        return poll.getCampaignsList().stream().anyMatch(held -> held.getLineageVersion() > 0);
+    }
+
+    private boolean hasSlotBeside(int sharingLeaseCount) {
+        return leases.size() - (poll.getIsShortOfMemory() ? 0 : sharingLeaseCount) < getSlotCount();
     }
 
     /** Returns whether a task could be queued behind at most 1/{@code divisor} of a batch window. */
@@ -134,11 +169,16 @@ final class Session {
 
     void addLease(TaskEntry entry, long nowMs) {
         CampaignQueue queue = entry.queue;
-        HeldLease lease = new HeldLease(entry, nowMs, queue.estimateCostUs(entry.task), queue.isBatchable(entry.task));
+        HeldLease lease = new HeldLease(
+                entry,
+                nowMs,
+                queue.estimateCostUs(entry.task),
+                queue.isBatchable(entry.task),
+                queue.isWaiting(entry.task));
         leases.put(toKey(entry), lease);
         entry.lastLeaseMs = nowMs;
         entry.lastHolder = identity;
-        queue.virtualTimeUs += lease.costUs();
+        queue.chargeTime(lease.costUs());
         countLease(lease, 1);
     }
 
@@ -151,7 +191,11 @@ final class Session {
         countLease(lease, -1);
         TaskEntry entry = lease.entry();
         long elapsedUs = report.getElapsedUs();
-        entry.queue.virtualTimeUs += elapsedUs - lease.costUs();
+        entry.queue.chargeTime(elapsedUs - lease.costUs());
+        JudgementMessage judgement = report.getResult().getRan().getJudgement();
+        if (report.getResult().hasRan() && judgement.getOutcome() == OutcomeCode.OUTCOME_PASS && !entry.isProbe()) {
+            entry.queue.runsInRealTime = judgement.hasNotes();
+        }
         if (entry.isControl()) {
             return;
         }
@@ -171,7 +215,7 @@ final class Session {
         leases.values().removeIf(lease -> {
             boolean matches = predicate.test(lease.entry());
             if (matches) {
-                lease.entry().queue.virtualTimeUs -= lease.costUs();
+                lease.entry().queue.chargeTime(-lease.costUs());
                 countLease(lease, -1);
             }
             return matches;
@@ -219,6 +263,8 @@ final class Session {
     private void countLease(HeldLease lease, int delta) {
         TaskEntry entry = lease.entry();
         entry.holderCount += delta;
+        jobLeaseCount += entry.task instanceof Task.Solve ? delta : 0;
+        waitingLeaseCount += lease.isWaiting() ? delta : 0;
         entry.queue.leaseCount += delta;
         if (lease.isBatched()) {
             batchCostUs += delta * lease.costUs();

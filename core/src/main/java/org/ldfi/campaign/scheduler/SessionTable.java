@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -40,6 +41,8 @@ final class SessionTable {
     private final Map<String, Session> sessionsById = new HashMap<>();
 
     private final Set<String> changingWorkerIds = new HashSet<>();
+    /** What was last known of each worker whose session has expired, until its eviction is logged. */
+    private final Map<String, String> evictionCausesById = new HashMap<>();
     /** No worker is evicted for silence before this time, when the leader itself was not listening. */
     private long listeningSinceMs;
 
@@ -97,6 +100,8 @@ final class SessionTable {
         long nowMs = term.getTimeMs();
         for (Session session : sessions.values()) {
             if (session.live && !session.isWaiting() && isSilent(session, nowMs)) {
+                session.silenceCause = describeSilence(session);
+                LOGGER.info("worker {} is silent: {}", session.getWorkerId(), session.silenceCause);
                 suspendSession(session);
             }
         }
@@ -104,6 +109,13 @@ final class SessionTable {
         Predicate<Session> isExpired = session -> !session.live && getSilenceMs(session, nowMs) > evictionTimeoutMs;
         sessions.values().stream().filter(isExpired).forEach(this::recordMidRunCrash);
         sessions.values().removeIf(isExpired);
+        sessionsById.values().stream()
+                .filter(isExpired)
+                .filter(session ->
+                        term.state.getMembership().getState(session.getWorkerId()) == WorkerState.WORKER_STATE_LIVE)
+                .forEach(session -> evictionCausesById.put(
+                        session.getWorkerId(),
+                        "it has not polled for " + (nowMs - session.lastActivityMs) + " ms; " + session.silenceCause));
         sessionsById.values().removeIf(isExpired);
         if (nowMs - listeningSinceMs > evictionTimeoutMs) {
             streamMembers()
@@ -211,6 +223,16 @@ final class SessionTable {
         }
     }
 
+    private static String describeSilence(Session session) {
+        long jobCount = session.getLeases().stream()
+                .filter(lease -> lease.entry().task instanceof Task.Solve)
+                .count();
+        return "no poll followed a reply of " + session.lastReplyBytes + " bytes, when it held " + jobCount
+                + " solver jobs and " + (session.getLeaseCount() - jobCount) + " experiments in a heap of "
+                + session.poll.getMaxHeapMib() + " MiB"
+                + (session.poll.getIsShortOfMemory() ? " that was nearly full" : "");
+    }
+
     private boolean isLive(String workerId) {
         Session session = sessionsById.get(workerId);
         return session != null && session.live;
@@ -230,7 +252,11 @@ final class SessionTable {
     private void proposeChange(WorkerIdentity worker, WorkerState state) {
         if (changingWorkerIds.add(worker.getWorkerId())) {
             if (state == WorkerState.WORKER_STATE_EVICTED) {
-                LOGGER.info("evicting worker {}, which has stopped polling", worker.getWorkerId());
+                LOGGER.warn(
+                        "evicting worker {}: {}",
+                        worker.getWorkerId(),
+                        Objects.requireNonNullElse(
+                                evictionCausesById.remove(worker.getWorkerId()), "it has not polled this leader"));
             }
             Command.Builder command = Command.newBuilder()
                     .setWorkerChange(WorkerRecord.newBuilder().setWorker(worker).setState(state));

@@ -45,6 +45,10 @@ final class TaskEntry {
         return task.id() == TargetChecks.CONTROL_TASK_ID;
     }
 
+    boolean isProbe() {
+        return task instanceof Task.Run run && run.experiment().isProbe();
+    }
+
     /** Returns the worker on which this experiment has failed or, while it has no result, is running as another task. */
     @Nullable
     WorkerIdentity findWitness() {

@@ -19,6 +19,7 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.transfer.CampaignBlobs;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
@@ -42,8 +43,10 @@ public final class Campaign {
     private final TargetChecks targetChecks;
     private final FailureWitnesses witnesses;
     private @Nullable Running running;
+    /** The replay of an ended campaign that is about to be resumed. It is a cache, which no snapshot holds. */
+    private @Nullable HistoryReplay replay;
 
-    private record Running(CampaignDefinition definition, Search search) {}
+    private record Running(CampaignDefinition definition, Search search, CampaignBlobs blobs) {}
 
     Campaign(CampaignRecord initialRecord, CampaignData data) {
         this.record = initialRecord.toBuilder()
@@ -78,6 +81,11 @@ public final class Campaign {
         return Objects.requireNonNull(running).search();
     }
 
+    /** Returns the blobs of a running campaign. */
+    public CampaignBlobs getBlobs() {
+        return Objects.requireNonNull(running).blobs();
+    }
+
     public CampaignDefinition getDefinition() {
         return running != null ? running.definition() : data.readDefinition();
     }
@@ -100,6 +108,16 @@ public final class Campaign {
 
     public FailureWitnesses getWitnesses() {
         return witnesses;
+    }
+
+    /** Returns the time for which the counted tasks have held their workers. */
+    public long getWorkerTimeUs() {
+        return record.getExperimentTimeUs() + record.getSolverTimeUs();
+    }
+
+    /** Returns the size of the definition, the history and the export. */
+    public long getStoredBytes() {
+        return data.getLists().stream().mapToLong(ItemList::getByteCount).sum();
     }
 
     public FailedAttempts getFailedAttempts() {
@@ -284,7 +302,7 @@ public final class Campaign {
     void applyStop(StopProposal stop, Step step) {
         boolean isAllowed = running != null
                 && switch (stop.getReason()) {
-                    case STOP_REASON_CANCELLED, STOP_REASON_INTERNAL_ERROR -> true;
+                    case STOP_REASON_CANCELLED, STOP_REASON_INTERNAL_ERROR, STOP_REASON_LIMIT_EXCEEDED -> true;
                     case STOP_REASON_MAX_EXPERIMENTS,
                             STOP_REASON_MAX_DURATION,
                             STOP_REASON_FLAKY,
@@ -295,6 +313,25 @@ public final class Campaign {
         if (isAllowed) {
             endCampaign(stop.getReason(), stop.getMessage(), step);
         }
+    }
+
+    /** Returns whether {@code definition} would resume this campaign, and so replay more than one part of its history. */
+    boolean needsReplay(CampaignDefinition definition) {
+        return running == null
+                && hasCurrentSearch()
+                && Verdicts.canResume(record, definition)
+                && data.getHistoryBytes() > HistoryReplay.PART_BYTES
+                && (replay == null || !replay.isFinished());
+    }
+
+    void replayPart() {
+        if (running == null && hasCurrentSearch()) {
+            getReplay().applyPart();
+        }
+    }
+
+    void discardReplay() {
+        replay = null;
     }
 
     /** Replaces the budgets, and continues the campaign if it ended without an answer and can now make progress. */
@@ -363,8 +400,16 @@ public final class Campaign {
     }
 
     private Running replayHistory() {
-        CampaignDefinition definition = data.readDefinition();
-        return new Running(definition, data.replaySearch(definition, record.getInheritedExperimentCount()));
+        Search search = getReplay().finishReplay();
+        replay = null;
+        return new Running(data.readDefinition(), search, new CampaignBlobs(data.readEncodedDefinition(), search));
+    }
+
+    private HistoryReplay getReplay() {
+        if (replay == null) {
+            replay = data.startReplay(record.getInheritedExperimentCount());
+        }
+        return replay;
     }
 
     private Disposition inheritResult(TaskReport report, Step step) {

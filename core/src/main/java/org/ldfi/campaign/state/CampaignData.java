@@ -1,5 +1,6 @@
 package org.ldfi.campaign.state;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -53,9 +54,11 @@ final class CampaignData {
     }
 
     CampaignDefinition readDefinition() {
-        return SolverCodec.parseMessage(
-                CampaignDefinition.parser(),
-                definition.streamItems().findFirst().orElseThrow());
+        return SolverCodec.parseMessage(CampaignDefinition.parser(), readEncodedDefinition());
+    }
+
+    ByteString readEncodedDefinition() {
+        return definition.streamItems().findFirst().orElseThrow();
     }
 
     void addResult(TaskResultMessage result) {
@@ -112,28 +115,21 @@ final class CampaignData {
     }
 
     /**
-     * Returns a new search that has inherited the first {@code inheritedCount} experiments, with the whole history
-     * applied. The history's first item sets the budget.
+     * Starts a search that has inherited the first {@code inheritedCount} experiments. The history's first item sets the
+     * budget.
      */
-    Search replaySearch(CampaignDefinition campaignDefinition, int inheritedCount) {
+    HistoryReplay startReplay(int inheritedCount) {
         Stream<CountedExperiment> inherited = getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
                 .streamItems()
                 .limit(inheritedCount)
                 .map(item -> SolverCodec.decodeCountedExperiment(
                         SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)));
-        Search search = new Search(SolverCodec.decodeOptions(campaignDefinition.getSearchOptions()), 0, inherited);
-        history.streamItems()
-                .map(item -> SolverCodec.parseMessage(HistoryItem.parser(), item))
-                .forEachOrdered(item -> {
-                    if (item.hasResult()) {
-                        search.applyResult(SolverCodec.decodeResult(item.getResult()));
-                    } else if (item.hasWorkerShare()) {
-                        search.setWorkerShare(item.getWorkerShare());
-                    } else {
-                        search.setMaxExperiments(toLimit(item.getMaxExperiments()));
-                    }
-                });
-        return search;
+        Search search = new Search(SolverCodec.decodeOptions(readDefinition().getSearchOptions()), 0, inherited);
+        return new HistoryReplay(search, history.streamItems().iterator());
+    }
+
+    long getHistoryBytes() {
+        return history.getByteCount();
     }
 
     /** Converts a budget, where 0 means unlimited. */

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.ArchiveStore;
@@ -28,6 +29,7 @@ import org.ldfi.campaign.proto.Retention;
 import org.ldfi.campaign.proto.StateHeader;
 import org.ldfi.campaign.proto.Submission;
 import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
@@ -113,6 +115,16 @@ public final class CampaignStateMachine {
         return Collections.unmodifiableCollection(runningCampaignsById.values());
     }
 
+    public Optional<Campaign> findRunningCampaign(long campaignId) {
+        return Optional.ofNullable(runningCampaignsById.get(campaignId));
+    }
+
+    /** Returns the campaign that {@code request} would resume, if much of its history remains to be replayed. */
+    public Optional<Campaign> findCampaignToReplay(SubmitRequest request) {
+        return findCampaign(request.getDefinition())
+                .filter(campaign -> request.getResume() && campaign.needsReplay(request.getDefinition()));
+    }
+
     /** Returns a retained campaign, or throws {@link InputException}. */
     public Campaign getCampaign(long campaignId) {
         Campaign campaign = campaignsById.get(campaignId);
@@ -189,6 +201,8 @@ public final class CampaignStateMachine {
             case STOP -> getCampaign(command.getStop().getCampaignId()).applyStop(command.getStop(), step);
             case WORKER_CHANGE -> membership.applyWorkerChange(command.getWorkerChange());
             case MEMBERSHIP_CHANGE -> membership.applyRequest(command.getMembershipChange());
+            case REPLAY_CAMPAIGN_ID ->
+                getCampaign(command.getReplayCampaignId()).replayPart();
             case KIND_NOT_SET -> {}
         }
         return Empty.getDefaultInstance();
@@ -203,10 +217,7 @@ public final class CampaignStateMachine {
 
     private SubmitReply applySubmission(Submission submission, Step step) {
         CampaignDefinition definition = submission.getRequest().getDefinition();
-        Campaign campaign = campaignsById.values().stream()
-                .filter(other -> other.getSubmissionKey().equals(definition.getSubmissionKey()))
-                .findFirst()
-                .orElse(null);
+        Campaign campaign = findCampaign(definition).orElse(null);
         boolean isNew = campaign == null;
         if (campaign == null) {
             if (runningCampaignsById.size() >= MAX_RUNNING_CAMPAIGN_COUNT) {
@@ -215,6 +226,7 @@ public final class CampaignStateMachine {
             }
             campaign = Submissions.createCampaign(++lastCampaignId, submission, pool, step);
         } else if (!Submissions.isSameCampaign(campaign.getDefinition(), definition)) {
+            campaign.discardReplay();
             throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "
                     + campaign.getId() + ", which has another target or other search options");
         } else if (submission.getRequest().getResume()) {
@@ -227,7 +239,15 @@ public final class CampaignStateMachine {
                 .build();
     }
 
+    private Optional<Campaign> findCampaign(CampaignDefinition definition) {
+        return campaignsById.values().stream()
+                .filter(other -> other.getSubmissionKey().equals(definition.getSubmissionKey()))
+                .findFirst();
+    }
+
     private void applyLeaderStart(LeaderStart start, long leaderNonce) {
+        // The client for which the last leader was replaying may be gone.
+        campaignsById.values().forEach(Campaign::discardReplay);
         if (leaders.stream().noneMatch(leader -> leader.getLeaderNonce() == leaderNonce)) {
             leaders.add(LogPosition.newBuilder()
                     .setLeaderNonce(leaderNonce)
@@ -258,9 +278,7 @@ public final class CampaignStateMachine {
         long byteCount = 0;
         for (int index = 0; index < newestFirst.size(); index++) {
             Campaign campaign = newestFirst.get(index);
-            byteCount += campaign.getData().getLists().stream()
-                    .mapToLong(ItemList::getByteCount)
-                    .sum();
+            byteCount += campaign.getStoredBytes();
             if ((index >= retention.getMaxCampaignCount() || byteCount > retention.getMaxBytes())
                     && timeMs - campaign.getEndedAtMs() > retention.getMinAgeMs()) {
                 deleteCampaign(campaign);

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.worker;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.Lease;
@@ -7,12 +8,15 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.model.Experiment;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
+import org.ldfi.solver.proto.TaskMessage;
 
 /** One execution of a leased task, which another thread can interrupt. */
 final class Attempt {
     final LoadedCampaign campaign;
     final TaskRunner runner;
     final Task task;
+    /** Whether the experiment mostly waits, so that a solver job may share its slot. */
+    final boolean isWaiting;
 
     /** Whether the worker ran another task at any time during this attempt. Only the event loop uses it. */
     boolean hasSharedHeap;
@@ -20,14 +24,21 @@ final class Attempt {
     boolean isShed;
 
     private final @Nullable Experiment control;
+    private final @Nullable ByteString script;
     private final boolean needsFreshTarget;
     private @Nullable Thread thread;
     private volatile boolean interrupted;
 
-    Attempt(LoadedCampaign campaign, TaskRunner runner, Lease lease) {
+    Attempt(LoadedCampaign campaign, TaskRunner runner, Lease lease, @Nullable ByteString attachment) {
         this.campaign = campaign;
         this.runner = runner;
-        this.task = SolverCodec.decodeTask(lease.getTask());
+        TaskMessage message = lease.getTask();
+        this.task = SolverCodec.decodeTask(
+                message.hasJob() && attachment != null
+                        ? message.toBuilder().setJob(attachment).build()
+                        : message);
+        this.script = message.hasJob() ? null : attachment;
+        this.isWaiting = lease.getIsWaiting();
         this.control = campaign.controlExperiment;
         this.needsFreshTarget = lease.getFreshTarget();
     }
@@ -37,7 +48,7 @@ final class Attempt {
         try {
             return interrupted
                     ? Reports.ofFailure(FailureKind.FAILURE_KIND_WORKER, "the task was interrupted", false)
-                    : runner.runTask(task, needsFreshTarget, control, () -> interrupted);
+                    : runner.runTask(task, script, needsFreshTarget, control, () -> interrupted);
         } finally {
             setThread(null);
             // The next task on this thread must not see the interrupt.

@@ -2,7 +2,6 @@ package org.ldfi.campaign.worker;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.proto.AttemptFailure;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
@@ -14,7 +13,8 @@ import org.ldfi.solver.proto.TaskResultMessage;
 /** Creates reports within the size limits. The caller adds the identities and the elapsed time. */
 final class Reports {
     private static final int MAX_MESSAGE_LENGTH = 4_000;
-    private static final int MAX_RESULT_BYTES = WorkerService.MAX_MESSAGE_BYTES - (2 << 20);
+    /** A coordinator holds several copies of a result while it commits it, and applies this much in about a second. */
+    private static final int MAX_RESULT_BYTES = 64 << 20;
 
     private Reports() {}
 

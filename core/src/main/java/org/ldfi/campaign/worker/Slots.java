@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.proto.FailureKind;
-import org.ldfi.campaign.proto.Lease;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.solver.Task;
 
@@ -41,8 +41,8 @@ final class Slots {
         this.onTaskFinished = onTaskFinished;
     }
 
-    void enqueueLease(LoadedCampaign campaign, TaskRunner runner, Lease lease) {
-        queue.add(new Attempt(campaign, runner, lease));
+    void enqueueAttempt(Attempt attempt) {
+        queue.add(attempt);
     }
 
     /** Returns whether a slot will soon be idle unless the leader sends more tasks. */
@@ -92,8 +92,12 @@ final class Slots {
     }
 
     void startTasks() {
-        while (startedAttempts.size() < memory.getSlotLimit() && !queue.isEmpty() && mayStartTask.getAsBoolean()) {
-            Attempt attempt = queue.remove();
+        while (mayStartTask.getAsBoolean()) {
+            Attempt attempt = findStartableAttempt();
+            if (attempt == null) {
+                return;
+            }
+            queue.remove(attempt);
             startedAttempts.add(attempt);
             if (startedAttempts.size() > 1) {
                 // With more than two, the others have been marked before.
@@ -108,6 +112,27 @@ final class Slots {
                 loop.execute(() -> applyDelay(attempt, report, (endNanos - startNanos) / 1000));
             });
         }
+    }
+
+    /** A solver job and an experiment that only waits may share a slot, unless memory is short. */
+    private @Nullable Attempt findStartableAttempt() {
+        int excessCount = startedAttempts.size() - memory.getSlotLimit();
+        if (excessCount < 0 || queue.isEmpty()) {
+            return queue.peek();
+        }
+        if (memory.isShortOfMemory()) {
+            return null;
+        }
+        boolean fitsJob =
+                startedAttempts.stream().filter(attempt -> attempt.isWaiting).count() > excessCount;
+        boolean fitsWaiting = startedAttempts.stream()
+                        .filter(attempt -> attempt.task instanceof Task.Solve)
+                        .count()
+                > excessCount;
+        return queue.stream()
+                .filter(attempt -> attempt.task instanceof Task.Solve ? fitsJob : attempt.isWaiting && fitsWaiting)
+                .findFirst()
+                .orElse(null);
     }
 
     private void applyDelay(Attempt attempt, TaskReport.Builder report, long elapsedUs) {

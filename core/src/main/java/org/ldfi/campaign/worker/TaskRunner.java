@@ -74,11 +74,18 @@ final class TaskRunner {
 
     /** Returns a report with a result or a failure. The caller adds the identities and the elapsed time. */
     TaskReport.Builder runTask(
-            Task task, boolean needsFreshTarget, @Nullable Experiment control, BooleanSupplier isCancelled) {
+            Task task,
+            @Nullable ByteString script,
+            boolean needsFreshTarget,
+            @Nullable Experiment control,
+            BooleanSupplier isCancelled) {
         try {
             SearchWorker search = searchWorker;
             if (search == null || search.getLineageVersion() < task.lineageVersion() || isBroken()) {
                 search = mergeDeltas();
+            }
+            if (script != null) {
+                search.mergeScript(task, script);
             }
             TaskReport.Builder report = task instanceof Task.Run run
                     ? experiments.runExperiment(search, run, needsFreshTarget || run.freshTarget(), control)

@@ -1,33 +1,30 @@
 package org.ldfi.campaign.worker;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.proto.CampaignUpdate;
-import org.ldfi.campaign.proto.DefinitionRequest;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.HeldCampaign;
-import org.ldfi.campaign.proto.Lease;
 import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.solver.SearchVersion;
-import org.ldfi.solver.SolverCodec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A worker. It keeps one poll outstanding, which is both its heartbeat and its request for leases, and holds nothing
- * that the cluster cannot compute again.
+ * A worker. It keeps one poll outstanding, which is both its heartbeat and its request for leases. Bulk data comes
+ * in other calls, so that it never delays a poll. It holds nothing that the cluster cannot compute again.
  *
  * <p>The public methods are thread-safe; everything else runs on the event loop. The executor runs the tasks, merges
  * lineage and closes targets, so it needs more threads than there are slots.
@@ -35,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Worker {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final long POLL_TIMEOUT_MS = 2_500;
-    private static final long DEFINITION_TIMEOUT_MS = 10_000;
+
     private static final long SHUTDOWN_TIMEOUT_MS = 3_000;
     private static final long MAX_RETRY_DELAY_MS = 200;
     private static final int WARNING_FAILURE_COUNT = 20;
@@ -47,6 +44,7 @@ public final class Worker {
     private final EventLoop loop;
     private final Executor executor;
     private final Reporter reporter;
+    private final ChunkClient chunks;
     private final Slots slots;
     private final MemoryGovernor memory;
     private final StallMeter stalls;
@@ -88,6 +86,7 @@ public final class Worker {
         this.loop = loop;
         this.executor = executor;
         this.reporter = new Reporter(identity, service, loop, this::onAcknowledged);
+        this.chunks = new ChunkClient(service, loop, () -> lastReply.getPosition());
         this.memory = new MemoryGovernor(heap, loop, options.slotCount(), campaignsById::size);
         this.stalls = new StallMeter(loop);
         this.slots = new Slots(memory, loop, executor, () -> !reporter.isBacklogged(), this::onTaskFinished);
@@ -171,7 +170,7 @@ public final class Worker {
                 id,
                 HeldCampaign.newBuilder()
                         .setCampaignId(id)
-                        .setLineageVersion(campaign.lineageVersion)
+                        .setLineageVersion(campaign.getRequestedVersion())
                         .addAllTaskIds(campaign.taskIds)));
         reporter.streamUnacknowledged().forEach(report -> {
             HeldCampaign.Builder held = heldById.get(report.getCampaignId());
@@ -226,68 +225,46 @@ public final class Worker {
             }
             return;
         }
-        boolean isUnneeded = campaign == null && update.getLeasesCount() == 0 && memory.isShortOfMemory();
-        if (isUnneeded || update.getFirstDeltaIndex() != (campaign == null ? 0 : campaign.lineageVersion)) {
-            // The campaign was unloaded after the poll was sent. The next poll gives these leases back.
-            return;
-        }
         if (campaign == null) {
-            campaign = new LoadedCampaign(update.getCampaignId());
+            if (!update.hasDefinition() || (update.getLeasesCount() == 0 && memory.isShortOfMemory())) {
+                // Without a definition, the campaign was unloaded after the poll was sent. The next poll gives its
+                // leases back.
+                return;
+            }
+            campaign = new LoadedCampaign(update.getCampaignId(), chunks, this::scheduleAdvance);
             campaignsById.put(campaign.id, campaign);
-            fetchDefinition(campaign, 0);
-        }
-        campaign.unmergedDeltas.addAll(update.getDeltasList());
-        campaign.lineageVersion += update.getDeltasCount();
-        if (update.hasControlExperiment()) {
-            campaign.controlExperiment = SolverCodec.decodeExperiment(update.getControlExperiment());
         }
         if (update.getRevokedTaskIdsCount() > 0) {
-            slots.revokeTasks(campaign, new LongOpenHashSet(update.getRevokedTaskIdsList()));
+            LongSet revokedIds = new LongOpenHashSet(update.getRevokedTaskIdsList());
+            campaign.revokeLeases(revokedIds);
+            slots.revokeTasks(campaign, revokedIds);
         }
-        for (Lease lease : update.getLeasesList()) {
-            if (campaign.taskIds.add(lease.getTask().getId())) {
-                campaign.waitingLeases.add(lease);
-            }
-        }
-        advanceCampaign(campaign, false);
+        campaign.applyUpdate(update);
+        advanceCampaign(campaign);
     }
 
-    private void fetchDefinition(LoadedCampaign campaign, int failureCount) {
-        if (campaign.unloaded) {
-            return;
-        }
-        Calls.awaitReply(
-                loop,
-                service.getDefinition(DefinitionRequest.newBuilder()
-                        .setCampaignId(campaign.id)
-                        .build()),
-                Calls.scaleTimeout(DEFINITION_TIMEOUT_MS, failureCount),
-                definition -> {
-                    if (!campaign.unloaded) {
-                        campaign.runner =
-                                new TaskRunner(definition, targetProvider, campaign.unmergedDeltas, loop, stalls);
-                        advanceCampaign(campaign, true);
-                        slots.startTasks();
-                    }
-                },
-                failure -> loop.schedule(
-                        Calls.RETRY_DELAY_MS,
-                        () -> fetchDefinition(
-                                campaign, failureCount + (failure instanceof CancellationException ? 1 : 0))));
+    private void scheduleAdvance(LoadedCampaign campaign) {
+        loop.execute(() -> {
+            advanceCampaign(campaign);
+            slots.startTasks();
+        });
     }
 
-    /** Queues the campaign's new leases, and merges its new deltas before a task has to wait for that. */
-    private void advanceCampaign(LoadedCampaign campaign, boolean isNew) {
-        TaskRunner runner = campaign.runner;
-        if (runner == null || campaign.unloaded) {
+    /** Queues the leases whose blobs have arrived, and merges new deltas before a task has to wait for that. */
+    private void advanceCampaign(LoadedCampaign campaign) {
+        if (campaign.definition == null || campaign.unloaded) {
             return;
         }
+        boolean isNew = campaign.runner == null;
+        TaskRunner runner = campaign.runner != null
+                ? campaign.runner
+                : new TaskRunner(campaign.definition, targetProvider, campaign.unmergedDeltas, loop, stalls);
+        campaign.runner = runner;
         boolean hasNewJob = false;
-        for (Lease lease : campaign.waitingLeases) {
-            hasNewJob |= lease.getTask().hasJob();
-            slots.enqueueLease(campaign, runner, lease);
+        for (LoadedCampaign.PendingLease pending : campaign.pollReadyLeases()) {
+            hasNewJob |= pending.lease.getTask().hasJob();
+            slots.enqueueAttempt(new Attempt(campaign, runner, pending.lease, pending.attachment));
         }
-        campaign.waitingLeases.clear();
         // A merge waits for running solver jobs, and would block every other task meanwhile.
         if ((isNew || !campaign.unmergedDeltas.isEmpty())
                 && !campaign.preparing
@@ -347,6 +324,7 @@ public final class Worker {
     private void unloadCampaign(LoadedCampaign campaign) {
         campaignsById.remove(campaign.id);
         campaign.unloaded = true;
+        campaign.cancelDownloads();
         slots.dropCampaign(campaign);
         if (campaign.runner != null) {
             executor.execute(campaign.runner::close);

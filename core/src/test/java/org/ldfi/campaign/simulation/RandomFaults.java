@@ -174,6 +174,7 @@ final class RandomFaults {
         cluster.network.lossProbability = 0;
         cluster.network.duplicationProbability = 0;
         cluster.network.longDelayProbability = 0;
+        cluster.chunkPath.faultProbability = 0;
         cluster.consensus.appendFaultProbability = 0;
         cluster.network.healLinks();
         cluster.getProcesses().forEach(process -> process.pause(0));

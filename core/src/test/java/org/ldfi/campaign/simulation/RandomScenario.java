@@ -44,7 +44,11 @@ final class RandomScenario {
         cluster = new SimulatedCluster(
                 simulator,
                 simulator.drawElement(List.of(1, 3, 3, 3, 5)),
-                CoordinatorOptions.DEFAULT.withMinWorkers(1 + random.nextInt(workerCount)));
+                CoordinatorOptions.DEFAULT
+                        .withMinWorkers(1 + random.nextInt(workerCount))
+                        // The blobs of these small meshes would rarely travel as chunks.
+                        .withMaxInlineBytes(
+                                simulator.drawElement(List.of(0, 200, CoordinatorOptions.DEFAULT.maxInlineBytes()))));
         faults = new RandomFaults(cluster);
         for (int index = cluster.consensus.nodes.size() > 1 ? random.nextInt(3) : 0; index > 0; index--) {
             cluster.consensus.addStandby();
@@ -58,6 +62,7 @@ final class RandomScenario {
         cluster.network.lossProbability = drawRate(0.1);
         cluster.network.duplicationProbability = drawRate(0.2);
         cluster.network.longDelayProbability = drawRate(0.05);
+        cluster.chunkPath.faultProbability = drawRate(0.4);
         cluster.consensus.appendFaultProbability = drawRate(0.1);
         cluster.consensus.reportsBlockers = simulator.drawBoolean(0.5);
     }

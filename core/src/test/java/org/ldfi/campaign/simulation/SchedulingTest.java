@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -99,6 +100,47 @@ class SchedulingTest {
     }
 
     @Test
+    void ofEqualCampaignsTheOlderOnesFinishMuchEarlier() {
+        List<Long> ids = IntStream.range(0, 4)
+                .mapToObj(index -> submitFanOut("equal-" + index, 45))
+                .toList();
+
+        List<Long> elapsedMs = ids.stream()
+                .map(id -> cluster.awaitEnd(id, 100 * DELAY_MS).getElapsedMs())
+                .toList();
+
+        assertThat(elapsedMs).isSorted();
+        assertThat(elapsedMs.get(0)).isLessThan(elapsedMs.get(3) * 2 / 3);
+    }
+
+    @Test
+    void aCampaignWaitsOneTurnForAnOlderOneThatNeverEnds() {
+        cluster.submit(defineFanOut("endless", 60, 2).setExperimentDelayMs(DELAY_MS));
+        cluster.simulator.runFor(20 * DELAY_MS);
+
+        CampaignSummary summary = cluster.awaitEnd(submitFanOut("medium", 30), 40 * DELAY_MS);
+
+        assertThat(summary.getExperimentTimeMs()).isGreaterThan(2_400_000);
+        assertThat(summary.getElapsedMs())
+                .isLessThan(300_000 + summary.getExperimentTimeMs() / WORKER_COUNT + 5 * DELAY_MS);
+    }
+
+    @Test
+    void solverJobsRunBesideExperimentsThatOccupyEverySlot() {
+        submitFanOut("large", 200);
+        cluster.simulator.runFor(DELAY_MS + 1_000);
+        long id = cluster.submit(cluster.defineCampaign("guarded", Meshes.EXAMPLE, 2, SearchOptions.Mode.GUARDED)
+                .setExperimentDelayMs(DELAY_MS));
+        for (int second = 0; cluster.getCampaign(id).isRunning() && second < 1_000; second++) {
+            cluster.simulator.runFor(1_000);
+            assertThat(cluster.getStatus(id).getSummary().getOpenSolverJobCount() == 0 || haveJobsEndedSoon(id))
+                    .isTrue();
+        }
+
+        assertThat(cluster.getStatus(id).getSummary().getCompleteUpTo()).isEqualTo(2);
+    }
+
+    @Test
     void cheapExperimentsAreLeasedAndCommittedInBatches() {
         CampaignSummary summary = cluster.awaitEnd(cluster.submit(defineFanOut("cheap", 30, 2)), 2_000);
 
@@ -141,6 +183,11 @@ class SchedulingTest {
         cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(DELAY_MS)), 100 * DELAY_MS);
 
         assertThat(Set.copyOf(jobHosts)).hasSizeLessThan(jobHosts.size() / 2);
+    }
+
+    private boolean haveJobsEndedSoon(long id) {
+        cluster.simulator.runFor(1_000);
+        return cluster.getStatus(id).getSummary().getOpenSolverJobCount() == 0;
     }
 
     private long submitFanOut(String name, int callCount) {

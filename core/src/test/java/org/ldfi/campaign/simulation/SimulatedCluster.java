@@ -29,6 +29,7 @@ final class SimulatedCluster {
     final CoordinatorOptions options;
     final SimulatedConsensus consensus;
     final PromiseChecker checker;
+    final SimulatedChunkPath chunkPath;
     final List<SimulatedWorker> workers = new ArrayList<>();
     final SimulatedProcess clientProcess;
     final Connection client;
@@ -40,6 +41,7 @@ final class SimulatedCluster {
         this.network = new SimulatedNetwork(simulator);
         this.options = options;
         this.consensus = new SimulatedConsensus(simulator, network, coordinatorCount, options);
+        this.chunkPath = new SimulatedChunkPath(consensus);
         this.checker = new PromiseChecker(this);
         this.clientProcess = new SimulatedProcess(simulator, "client");
         this.client = new Connection(consensus, clientProcess);

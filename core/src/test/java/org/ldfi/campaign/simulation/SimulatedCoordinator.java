@@ -299,7 +299,7 @@ final class SimulatedCoordinator implements ReplicatedLog {
             simulator.probes.add(Probe.DAMAGED_ARCHIVE_READ);
             started.schedule(simulator.random.nextInt(200), this::restart);
         });
-        coordinator = new Coordinator(this, process, archive, options);
+        coordinator = new Coordinator(this, process, process, archive, options);
     }
 
     private void restoreSnapshot() {

@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.WorkerService;
-import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.ChunkReply;
+import org.ldfi.campaign.proto.ChunkRequest;
 import org.ldfi.campaign.proto.LeaveReply;
 import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.proto.PollReply;
@@ -68,7 +68,7 @@ final class SimulatedWorker {
         process = started;
         worker = new Worker(
                 new WorkerOptions(host, machine, slotCount, Map.of()),
-                new CheckedService(new Connection(cluster.consensus, started)),
+                new CheckedService(started),
                 target -> cluster.getTarget(target.getName()).createFactory(host),
                 started,
                 action -> started.schedule(taskTimeMs.getAsLong(), action),
@@ -77,10 +77,12 @@ final class SimulatedWorker {
     }
 
     private final class CheckedService implements WorkerService {
+        private final SimulatedProcess client;
         private final Connection connection;
 
-        CheckedService(Connection connection) {
-            this.connection = connection;
+        CheckedService(SimulatedProcess client) {
+            this.client = client;
+            this.connection = new Connection(cluster.consensus, client);
         }
 
         @Override
@@ -105,8 +107,8 @@ final class SimulatedWorker {
         }
 
         @Override
-        public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-            return connection.call(coordinator -> coordinator.getDefinition(request));
+        public CompletableFuture<ChunkReply> fetchChunks(ChunkRequest request, int serverRank) {
+            return cluster.chunkPath.fetchChunks(client, request, serverRank);
         }
 
         @Override

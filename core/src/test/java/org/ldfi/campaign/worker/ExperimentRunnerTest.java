@@ -79,7 +79,7 @@ class ExperimentRunnerTest {
                 new StallMeter(loop));
         Task task = new Task.Run(1, 0, 0, new Experiment(1, request, FaultSet.EMPTY), Purpose.CANDIDATE, false);
 
-        assertThat(runner.runTask(task, false, null, () -> isCancelled)
+        assertThat(runner.runTask(task, null, false, null, () -> isCancelled)
                         .getFailure()
                         .getKind())
                 .isEqualTo(expectedKind);

@@ -1,0 +1,75 @@
+package org.ldfi.campaign.scheduler;
+
+import java.util.Collection;
+
+/**
+ * Decides which campaign gets a free slot. Equal shares would finish all campaigns together, at the end, so the oldest
+ * goes first. Two rules bound the wait of the others: campaigns that are still short precede it, and share the workers by
+ * start-time fair queueing; and a campaign that has used up its turn moves behind all others.
+ */
+final class CampaignOrder {
+    /** A turn is this much time of every slot. A campaign on a mesh of 180 services needs less on 200 workers. */
+    private static final long TURN_US = 300_000_000;
+    /** Tasks cannot be preempted, so one that costs more than this may not take a short campaign's share. */
+    private static final long RESERVATION_COST_LIMIT_US = 500_000;
+
+    private final Collection<CampaignQueue> queues;
+    private long virtualTimeUs;
+    private long turnCount;
+
+    /** {@code queues} is a view of the running campaigns. */
+    CampaignOrder(Collection<CampaignQueue> queues) {
+        this.queues = queues;
+    }
+
+    /** Moves {@code queue} behind all other campaigns. */
+    void startTurn(CampaignQueue queue) {
+        queue.turnNumber = ++turnCount;
+        queue.usedTimeBeforeTurnUs = queue.usedTimeUs;
+    }
+
+    /** Signals that {@code queue} has work. A campaign earns no credit while it has none. */
+    void updateVirtualTime(CampaignQueue queue) {
+        queue.virtualTimeUs = Math.max(queue.virtualTimeUs, virtualTimeUs);
+    }
+
+    static boolean precedes(CampaignQueue first, CampaignQueue second) {
+        if (first.isShort() != second.isShort()) {
+            return first.isShort();
+        }
+        return first.isShort() ? first.virtualTimeUs < second.virtualTimeUs : first.turnNumber < second.turnNumber;
+    }
+
+    /** Signals that {@code queue} is about to be charged for a lease. */
+    void recordGrant(CampaignQueue queue, int liveSlotCount) {
+        if (queue.isShort()) {
+            virtualTimeUs = queue.virtualTimeUs;
+        } else if (queue.usedTimeUs - queue.usedTimeBeforeTurnUs > TURN_US * liveSlotCount) {
+            startTurn(queue);
+        }
+    }
+
+    /**
+     * A short campaign between two rounds has no task for a moment. If a larger one then filled its slots with long
+     * experiments, each of its rounds would wait for those to end; so its recent demand stays reserved, up to its share.
+     */
+    boolean needsReservedSlot(TaskEntry entry, int liveSlotCount, long nowMs) {
+        CampaignQueue queue = entry.queue;
+        if (queues.size() == 1 || queue.estimateCostUs(entry.task) < RESERVATION_COST_LIMIT_US) {
+            return false;
+        }
+        int share = liveSlotCount / queues.size();
+        if (queue.slotLeaseCount < Math.max(1, share)) {
+            return false;
+        }
+        int freeSlotCount = liveSlotCount;
+        int missingCount = 0;
+        for (CampaignQueue other : queues) {
+            freeSlotCount -= other.slotLeaseCount;
+            if (!other.equals(queue) && other.isShort() && other.isRunning()) {
+                missingCount += Math.max(0, Math.min(share, other.updatePeakDemand(nowMs)) - other.slotLeaseCount);
+            }
+        }
+        return missingCount > 0 && freeSlotCount <= missingCount;
+    }
+}

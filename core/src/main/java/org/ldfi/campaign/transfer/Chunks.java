@@ -1,0 +1,57 @@
+package org.ldfi.campaign.transfer;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.ldfi.campaign.proto.Chunk;
+
+/** The encoding of chunks, and the digest of a blob. */
+public final class Chunks {
+    /** Decoding this much takes a worker's event loop about a millisecond. */
+    public static final int CHUNK_BYTES = 256 << 10;
+
+    private Chunks() {}
+
+    /** Returns the digest of a blob that has {@code item} after the items that gave {@code digest}. */
+    public static ByteString extendDigest(ByteString digest, ByteString item) {
+        try {
+            MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
+            digest.concat(item).asReadOnlyByteBufferList().forEach(sha256::update);
+            return UnsafeByteOperations.unsafeWrap(sha256.digest());
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("every Java runtime provides SHA-256", exception);
+        }
+    }
+
+    /** Two versions of zlib may compress differently, so a digest covers only the decoded bytes. */
+    public static Chunk encodeChunk(ByteString data, boolean endsItem) {
+        Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        ByteString.Output compressed = ByteString.newOutput();
+        try (OutputStream output = new DeflaterOutputStream(compressed, deflater)) {
+            data.writeTo(output);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        } finally {
+            deflater.end();
+        }
+        return Chunk.newBuilder()
+                .setData(compressed.toByteString())
+                .setEndsItem(endsItem)
+                .build();
+    }
+
+    /** @throws IOException if {@code chunk} is damaged */
+    public static ByteString decodeChunk(Chunk chunk) throws IOException {
+        try (InputStream input = new InflaterInputStream(chunk.getData().newInput())) {
+            return UnsafeByteOperations.unsafeWrap(input.readNBytes(CHUNK_BYTES));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package org.ldfi.campaign.simulation;
+
+import org.ldfi.model.Evidence;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.Verdict;
+import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+
+class SizeLimitTest {
+    @Test
+    void aCampaignThatIsTooLargeEndsWithItsFindingsWhileAnotherFinishes() {
+        SimulatedCluster cluster = SimulatedCluster.start(4, CoordinatorOptions.DEFAULT.withMaxRunningBytes(60_000));
+        long smallId =
+                cluster.submit(cluster.defineCampaign("small", Meshes.createFanOut(2), 1, SearchOptions.Mode.WHOLE_RUN)
+                        .setExperimentDelayMs(20_000));
+        long largeId = cluster.submit(cluster.defineCampaign("large", Meshes.EXAMPLE, 3, SearchOptions.Mode.WHOLE_RUN)
+                .setExperimentDelayMs(60));
+
+        CampaignSummary large = cluster.awaitEnd(largeId, 100_000);
+
+        assertThat(large.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        assertThat(large.getStopReason()).isEqualTo(StopReason.STOP_REASON_LIMIT_EXCEEDED);
+        assertThat(large.getStopMessage()).contains("the limit is 58 KiB", "raise that heap");
+        assertThat(cluster.getStatus(largeId).getFindingsList()).isNotEmpty();
+        assertThat(cluster.getCampaign(smallId).isRunning()).isTrue();
+        assertThat(cluster.awaitEnd(smallId, 600_000).getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+    }
+
+    @Test
+    void aLongHistoryIsReplayedInSeveralEntriesAlsoAcrossARestart() {
+        SimulatedCluster cluster = SimulatedCluster.start(20, CoordinatorOptions.DEFAULT);
+        cluster.checker.comparesWithOracle = false;
+        CampaignDefinition.Builder definition = cluster.defineCampaign(
+                        "long", Meshes.createFanOut(20), 2, SearchOptions.Mode.WHOLE_RUN)
+                .setMaxExperiments(1_000);
+// Each result then takes 3 KB.
+cluster.getTarget("long").behaviour = (run, evidence) -> new Evidence(evidence.passed(), evidence.reason(), "v".repeat(3_000), true, true, evidence.spans());
+        long id = cluster.submit(definition);
+        cluster.awaitEnd(id, 100_000);
+        SimulatedCoordinator follower = cluster.getFollower();
+        cluster.simulator.schedule(12, () -> {
+            follower.saveSnapshot();
+            follower.restart();
+        });
+
+        cluster.resume(definition.setMaxExperiments(1_100));
+
+        assertThat(cluster.awaitEnd(id, 100_000).getExperimentCount()).isEqualTo(1_100);
+        assertThat(cluster.consensus.committed.stream()
+                        .flatMap(entry ->
+                                SolverCodec.parseMessage(LogEntry.parser(), entry.data()).getCommandsList().stream())
+                        .filter(Command::hasReplayCampaignId))
+                .hasSizeGreaterThan(1);
+    }
+}
