@@ -6,7 +6,12 @@ from pathlib import Path
 
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
 LARGE_MESH = "large"
-LARGE_MESH_OPTIONS = "--services 1000 --points 50000 --request-count 10000 --seed 77"
+WIDE_MESH = "wide"
+# The options of `ldfi mesh generate`.
+GENERATED_MESHES = {
+    LARGE_MESH: "--services 1000 --points 50000 --request-count 10000 --seed 77",
+    WIDE_MESH: "--shape wide --request-count 10000",
+}
 
 
 class Disturbance(Enum):
@@ -93,6 +98,11 @@ CASES = {
     ),
     "retained-heap": RETAINED_HEAP,
     "retained-heap-400": replace(RETAINED_HEAP, campaign_count=400, heap_sample_counts=(100, 200, 300, 400)),
+    "wide": replace(MAIN, mesh=WIDE_MESH),
+    # 1,000 JVMs of the default size would need 250 machines.
+    "wide-1000": replace(MAIN, mesh=WIDE_MESH, worker_count=1000, worker_options="--memory-mib 1024"),
+    "large": replace(MAIN, mesh=LARGE_MESH, max_duration_s=1800),
+    "solver-bound": Case("", 900, history_stride=1),
     "large-k3": Case("", 900, LARGE_MESH),
     "embedded": Case("", 300, worker_count=0),
     "embedded-large-k2": Case("--max-faults 2", 240, LARGE_MESH, worker_count=0),

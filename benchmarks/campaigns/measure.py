@@ -18,7 +18,7 @@ from typing import Any
 
 from barrier import Barrier
 from build import Build
-from cases import CASES, EXAMPLES_DIRECTORY, LARGE_MESH, LARGE_MESH_OPTIONS, Case
+from cases import CASES, EXAMPLES_DIRECTORY, GENERATED_MESHES, Case
 from client import Client
 from nodes import LocalNodes, Placement
 from summarize import RECORD_FORMAT_VERSION, print_runs
@@ -113,12 +113,12 @@ class Driver:
         return record
 
     def _prepare_mesh(self, case: Case) -> Path:
-        if case.mesh != LARGE_MESH:
+        if case.mesh not in GENERATED_MESHES:
             return EXAMPLES_DIRECTORY / f"{case.mesh}.yaml"
-        mesh_file = self._scratch_directory / "large.yaml"
+        mesh_file = self._scratch_directory / f"{case.mesh}.yaml"
         if self._is_client and not mesh_file.exists():
             generator = self._arguments.builds[-1]
-            mesh_file.write_text(generator.run_command("mesh", "generate", *LARGE_MESH_OPTIONS.split()))
+            mesh_file.write_text(generator.run_command("mesh", "generate", *GENERATED_MESHES[case.mesh].split()))
         return mesh_file
 
     def _run_on_cluster(self, client: Client) -> dict[str, Any]:

@@ -1,14 +1,17 @@
 """The coordinators and workers of one run on this host: their processes, disturbances and measurements."""
 
+import contextlib
 import json
 import os
 import re
 import signal
+import ssl
 import subprocess
 import threading
 import time
 from collections import Counter
 from dataclasses import dataclass
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -78,6 +81,8 @@ class LocalNodes:
         self._case = case
         self._cluster_directory = placement.cluster_directory
         self._data_directory = data_directory
+        # The cases with a window have millions of results, whose histories are not kept.
+        self._history_directory = data_directory if case.window_s else log_directory
         self._log_directory = log_directory
         self._finished = threading.Event()
         self._start_time = 0.0
@@ -90,7 +95,7 @@ class LocalNodes:
         for index in placement.list_worker_indexes(case.worker_count):
             options = case.worker_options.split()
             if case.history_stride and index % case.history_stride == 0:
-                options += ["--history", str(data_directory / f"worker-{index}.history")]
+                options += ["--history", str(self._history_directory / f"worker-{index}.history")]
             java_options = f"{WORKER_JAVA_OPTIONS} {case.worker_java_options}"
             self.workers[index] = self._start_node("worker", f"worker-{index}", java_options, *options)
 
@@ -107,9 +112,15 @@ class LocalNodes:
         for role, nodes in self.list_by_role().items():
             running_nodes = [node for node in nodes if node.process.poll() is None]
             self._figures[f"{role}_peak_mib"] = [node.read_peak_resident_mib() for node in running_nodes]
+            self._figures[f"{role}_cpu_s"] = [node.read_cpu_seconds() for node in running_nodes]
             self._figures[f"exited_{role}_count"] = len(nodes) - len(running_nodes)
         logs = [(self._log_directory / f"{name}.log").read_text() for name in self.coordinators]
         self._figures["eviction_count"] = sum(log.count("evicting worker") for log in logs)
+        self._figures["silence_count"] = sum(log.count(" is silent: ") for log in logs)
+        self._figures["leadership_count"] = sum(log.count("the leader of term") for log in logs)
+        self._figures["coordinator_sent_bytes"] = [
+            self._read_sent_bytes(name) for name, node in self.coordinators.items() if node.process.poll() is None
+        ]
         if self._case.window_s:
             self._read_histories(*(1000 * (self._start_time + offset_s) for offset_s in self._case.window_s))
         return self._figures
@@ -122,6 +133,20 @@ class LocalNodes:
     def _start_node(self, role: str, name: str, java_options: str, *options: object) -> Node:
         arguments = [role, "--dir", self._cluster_directory, "--name", name, "--data-dir", self._data_directory / name]
         return Node(self._build, [*arguments, *options], java_options, self._log_directory / f"{name}.log")
+
+    def _read_sent_bytes(self, name: str) -> dict[str, float]:
+        """Returns what a coordinator has sent for each purpose. Releases before 0.3.0 have no such metric."""
+        coordinators = json.loads((self._cluster_directory / "cluster.json").read_text())["coordinators"]
+        address = next(coordinator for coordinator in coordinators if coordinator["name"] == name)
+        tls_directory = self._cluster_directory / "tls"
+        context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+        context.load_cert_chain(tls_directory / "client.crt", tls_directory / "client.key")
+        context.check_hostname = False
+        with contextlib.closing(HTTPSConnection(address["host"], address["metrics_port"], context=context)) as server:
+            server.request("GET", "/metrics")
+            metrics = server.getresponse().read().decode()
+        samples = re.findall(r'^ldfi_coordinator_sent_bytes_total\{purpose="(\w+)"} (\S+)$', metrics, re.MULTILINE)
+        return {purpose: float(byte_count) for purpose, byte_count in samples}
 
     def _wait_until(self, offset_s: float) -> bool:
         """Returns False if the run has ended before `offset_s` seconds from its start."""
@@ -168,7 +193,7 @@ class LocalNodes:
         """Each experiment's latency counts from its first sending. A worker's pace is in experiments a second."""
         latency_counts: Counter[int] = Counter()
         paces = []
-        for history_file in self._data_directory.glob("*.history"):
+        for history_file in self._history_directory.glob("*.history"):
             sent_ms_by_task_id: dict[int, int] = {}
             counted_times_ms = []
             for line in history_file.read_text().split("\n")[:-1]:

@@ -70,6 +70,7 @@ def describe_run(run: dict[str, Any]) -> dict[str, Any]:
     if len(run["campaigns"]) > 1 and "total_s" in run:
         complete_count = sum(each.get("stop_reason") == "complete" for each in run["campaigns"])
         figures["complete_campaigns_per_hour"] = round(3600 * complete_count / run["total_s"], 1)
+        figures["mean_wait_s"] = round(statistics.mean(each["command_s"] for each in run["campaigns"]))
         counts = [each.get("experiment_count", 0) for each in run["campaigns"]]
         figures["mean_experiment_count"] = round(statistics.mean(counts))
     if not case.worker_count:
@@ -78,6 +79,11 @@ def describe_run(run: dict[str, Any]) -> dict[str, Any]:
         figures.update(describe_window(run, case, progress, *case.window_s))
     for role in ("coordinator", "worker"):
         figures[f"{role}_peak_mib"] = max(run[f"{role}_peak_mib"], default=0)
+    figures["worker_cpu_s"] = round(sum(run.get("worker_cpu_s", [])))
+    # Only a leader sends the log.
+    for sent_bytes in run.get("coordinator_sent_bytes", []):
+        key = "leader_sent_mb" if sent_bytes.get("log") else "followers_sent_mb"
+        figures[key] = round(figures.get(key, 0) + sum(sent_bytes.values()) / 1e6, 1)
     figures["median_worker_peak_mib"] = statistics.median_low(run["worker_peak_mib"] or [0])
     figures.update({key: value for key, value in run.items() if value and (key.endswith("_count") or "_after_" in key)})
     return figures

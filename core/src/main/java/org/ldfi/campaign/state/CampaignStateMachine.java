@@ -37,7 +37,10 @@ import org.ldfi.model.InputException;
 
 /** Applies log entries. Every command is idempotent, and is checked against logged facts alone. */
 public final class CampaignStateMachine {
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 3;
+
+    /** The version of releases 0.1.0 and 0.2.0, whose fields are a subset of the present ones. No release wrote version 2. */
+    private static final int FIRST_FORMAT_VERSION = 1;
 
     private static final int MAX_RUNNING_CAMPAIGN_COUNT = 100;
     /** A worker that has heard nothing for this many leaderships discards its state. */
@@ -300,9 +303,9 @@ public final class CampaignStateMachine {
     }
 
     private static void checkFormatVersion(int version) {
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "the log has format version " + version + "; this ldfi reads version " + FORMAT_VERSION);
+        if (version != FORMAT_VERSION && version != FIRST_FORMAT_VERSION) {
+            throw new IllegalStateException("the log has format version " + version + "; this ldfi reads versions "
+                    + FIRST_FORMAT_VERSION + " and " + FORMAT_VERSION);
         }
     }
 }

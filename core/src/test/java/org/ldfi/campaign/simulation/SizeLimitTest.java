@@ -1,6 +1,5 @@
 package org.ldfi.campaign.simulation;
 
-import org.ldfi.model.Evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -12,6 +11,7 @@ import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.model.Evidence;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 
@@ -42,8 +42,9 @@ class SizeLimitTest {
         CampaignDefinition.Builder definition = cluster.defineCampaign(
                         "long", Meshes.createFanOut(20), 2, SearchOptions.Mode.WHOLE_RUN)
                 .setMaxExperiments(1_000);
-// Each result then takes 3 KB.
-cluster.getTarget("long").behaviour = (run, evidence) -> new Evidence(evidence.passed(), evidence.reason(), "v".repeat(3_000), true, true, evidence.spans());
+        // Each result then takes 3 KB.
+        cluster.getTarget("long").behaviour = (run, evidence) ->
+                new Evidence(evidence.passed(), evidence.reason(), "v".repeat(3_000), true, true, evidence.spans());
         long id = cluster.submit(definition);
         cluster.awaitEnd(id, 100_000);
         SimulatedCoordinator follower = cluster.getFollower();
