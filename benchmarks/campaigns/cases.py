@@ -29,6 +29,7 @@ class Case:
     mesh: str = "playback"
     # With 0 the campaign is embedded.
     worker_count: int = 200
+    slot_count: int = 1
     worker_options: str = ""
     worker_java_options: str = ""
     disturbance: Disturbance = Disturbance.NONE
@@ -71,7 +72,7 @@ LEADER_CAPACITY = replace(SCALING, options=f"--search whole-run --max-faults 2 -
 
 CASES = {
     "main": MAIN,
-    "twenty-at-once": replace(MAIN, max_duration_s=3600, campaign_count=20, concurrency=20),
+    "twenty-at-once": replace(MAIN, max_duration_s=3600, campaign_count=20, concurrency=20, history_stride=1),
     "main-with-faults": replace(MAIN, disturbance=Disturbance.KILL_AND_STALL),
     "main-with-slow-workers": replace(MAIN, disturbance=Disturbance.THROTTLE),
     "pack-off": Case("--experiment-delay 36s --pack off", 250, window_s=(100, 240), history_stride=1),
@@ -83,7 +84,7 @@ CASES = {
     "leader-capacity": LEADER_CAPACITY,
     # 200 JVMs leave the coordinators too little of one machine.
     "leader-capacity-one-host": replace(
-        LEADER_CAPACITY, worker_count=12, worker_options="--slots 16", worker_java_options="", history_stride=12
+        LEADER_CAPACITY, worker_count=12, slot_count=16, worker_java_options="", history_stride=12
     ),
     "scaling-200": SCALING,
     # On a few machines, 1,000 JVMs spend the first minute interpreting.

@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--save", type=Path, metavar="DIR", help="keeps a build's last campaign N as DIR/BUILD/N")
     parser.add_argument("--baseline", type=Path, metavar="DIR", help="campaign N starts warm from DIR/BUILD/N")
     parser.add_argument("--workers", type=int, help="replaces the worker count of the cases on a cluster")
+    parser.add_argument("--slots", type=int, help="replaces the slot count of each worker")
     parser.add_argument("--max-duration-s", type=int, help="replaces the time limit of the cases")
     parser.add_argument("--cluster", type=Path, help="from `ldfi cluster init --workers 1`; default: on loopback")
     parser.add_argument("--hosts", nargs="+", default=[LOOPBACK_HOST], help="the first one submits the campaigns")
@@ -90,6 +91,7 @@ class Driver:
         case = replace(
             case,
             worker_count=case.worker_count and (self._arguments.workers or case.worker_count),
+            slot_count=self._arguments.slots or case.slot_count,
             options=merge_options(case.options, self._arguments.options),
             max_duration_s=self._arguments.max_duration_s or case.max_duration_s,
         )

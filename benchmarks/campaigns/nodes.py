@@ -18,8 +18,8 @@ from typing import Any
 from build import Build
 from cases import Case, Disturbance
 
-# However many workers share the host, each JVM is sized as on a machine of its own.
-WORKER_JAVA_OPTIONS = "-XX:ActiveProcessorCount=1 -XX:MaxRAM=4g -XX:MaxRAMPercentage=70"
+# However many workers share the host, each JVM is sized as on a machine of its own, with a core for each slot.
+WORKER_JAVA_OPTIONS = "-XX:ActiveProcessorCount={slot_count} -XX:MaxRAM=4g -XX:MaxRAMPercentage=70"
 COORDINATOR_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=50"
 FAULT_TIME_S = 105
 RESTART_DELAY_S = 10
@@ -93,10 +93,10 @@ class LocalNodes:
         for name in placement.list_coordinator_names():
             self.coordinators[name] = self._start_node("coordinator", name, COORDINATOR_JAVA_OPTIONS)
         for index in placement.list_worker_indexes(case.worker_count):
-            options = case.worker_options.split()
+            options = ["--slots", str(case.slot_count), *case.worker_options.split()]
             if case.history_stride and index % case.history_stride == 0:
                 options += ["--history", str(self._history_directory / f"worker-{index}.history")]
-            java_options = f"{WORKER_JAVA_OPTIONS} {case.worker_java_options}"
+            java_options = f"{WORKER_JAVA_OPTIONS.format(slot_count=case.slot_count)} {case.worker_java_options}"
             self.workers[index] = self._start_node("worker", f"worker-{index}", java_options, *options)
 
     def list_by_role(self) -> dict[str, list[Node]]:
