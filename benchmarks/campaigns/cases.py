@@ -99,10 +99,9 @@ CASES = {
     ),
     "retained-heap": RETAINED_HEAP,
     "retained-heap-400": replace(RETAINED_HEAP, campaign_count=400, heap_sample_counts=(100, 200, 300, 400)),
-    "wide": replace(MAIN, mesh=WIDE_MESH),
-    # 1,000 JVMs of the default size would need 250 machines.
-    "wide-1000": replace(MAIN, mesh=WIDE_MESH, worker_count=1000, worker_options="--memory-mib 1024"),
-    "large": replace(MAIN, mesh=LARGE_MESH, max_duration_s=1800),
+    "wide": replace(MAIN, mesh=WIDE_MESH, history_stride=1),
+    "wide-1000": replace(MAIN, mesh=WIDE_MESH, worker_count=1000, history_stride=1),
+    "large": replace(MAIN, mesh=LARGE_MESH, max_duration_s=1800, history_stride=1),
     "solver-bound": Case("", 900, history_stride=1),
     "large-k3": Case("", 900, LARGE_MESH),
     "embedded": Case("", 300, worker_count=0),

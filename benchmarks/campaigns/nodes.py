@@ -21,6 +21,9 @@ from cases import Case, Disturbance
 # However many workers share the host, each JVM is sized as on a machine of its own, with a core for each slot.
 WORKER_JAVA_OPTIONS = "-XX:ActiveProcessorCount={slot_count} -XX:MaxRAM=4g -XX:MaxRAMPercentage=70"
 COORDINATOR_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=50"
+# The workers of a host divide its memory, but each gets enough for a mesh of 180 services.
+HOST_MEMORY_MIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
+MIN_WORKER_MEMORY_MIB = 512
 FAULT_TIME_S = 105
 RESTART_DELAY_S = 10
 KILLED_WORKER_STRIDE = 10
@@ -92,8 +95,11 @@ class LocalNodes:
         self.workers: dict[int, Node] = {}
         for name in placement.list_coordinator_names():
             self.coordinators[name] = self._start_node("coordinator", name, COORDINATOR_JAVA_OPTIONS)
-        for index in placement.list_worker_indexes(case.worker_count):
+        worker_indexes = placement.list_worker_indexes(case.worker_count)
+        for index in worker_indexes:
             options = ["--slots", str(case.slot_count), *case.worker_options.split()]
+            if "--memory-mib" not in options and "-Xmx" not in case.worker_java_options:
+                options += ["--memory-mib", str(max(MIN_WORKER_MEMORY_MIB, HOST_MEMORY_MIB // len(worker_indexes)))]
             if case.history_stride and index % case.history_stride == 0:
                 options += ["--history", str(self._history_directory / f"worker-{index}.history")]
             java_options = f"{WORKER_JAVA_OPTIONS.format(slot_count=case.slot_count)} {case.worker_java_options}"

@@ -81,22 +81,70 @@ class CoordinatorProcessIT {
         }
     }
 
+    @Test
+    void followersServeTheChunksAndTheLeaderLogsAnEvictionWithItsCause() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.startAll("--workers", 2, "--standbys", 0);
+            String leader = cluster.awaitLeader();
+            runLdfi(
+                            "run",
+                            "examples/playback-small.yaml",
+                            "--max-faults",
+                            1,
+                            "--cluster",
+                            cluster.getRoot(),
+                            "--output",
+                            directory.resolve("output"))
+                    .assertExitCode(1);
+
+            double followerChunkBytes = 0;
+            for (String name : cluster.getDirectory().readConfig().listCoordinatorNames()) {
+                followerChunkBytes += name.equals(leader) ? 0 : readSentBytes(cluster, name, "chunks");
+            }
+            assertThat(followerChunkBytes).isPositive();
+            assertThat(readSentBytes(cluster, leader, "log")).isPositive();
+            assertThat(readSentBytes(cluster, leader, "tasks")).isPositive();
+
+            cluster.killNodes("worker-1");
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(cluster.getDirectory().getLogFile(leader))
+                                    .content()
+                                    .containsPattern(
+                                            "evicting worker worker-1: it has not polled for \\d+ ms; .* 0 solver jobs and 0 experiments"));
+        }
+    }
+
+    private static double readSentBytes(TestCluster cluster, String name, String purpose) throws Exception {
+        String prefix = "ldfi_coordinator_sent_bytes_total{purpose=\"" + purpose + "\"} ";
+        return readMetrics(cluster, name).stream()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private static void awaitDegradedGauge(TestCluster cluster, List<String> names, String expectedValue) {
+        for (String name : names) {
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() ->
+                            assertThat(readMetrics(cluster, name)).contains("ldfi_cluster_degraded " + expectedValue));
+        }
+    }
+
+    private static List<String> readMetrics(TestCluster cluster, String name) throws Exception {
         HttpClient client = HttpClient.newBuilder()
                 .sslContext(
                         cluster.getDirectory().loadCredentials(Role.CLIENT).createSslContext(Set.of(Role.COORDINATOR)))
                 .build();
-        for (String name : names) {
-            CoordinatorAddress address = cluster.getDirectory().readConfig().getCoordinator(name);
-            HttpRequest request = HttpRequest.newBuilder(
-                            URI.create("https://" + address.formatAddress(address.metricsPort()) + "/metrics"))
-                    .build();
-            await().atMost(TIMEOUT)
-                    .ignoreExceptions()
-                    .untilAsserted(() -> assertThat(client.send(request, HttpResponse.BodyHandlers.ofString())
-                                    .body()
-                                    .lines())
-                            .contains("ldfi_cluster_degraded " + expectedValue));
-        }
+        CoordinatorAddress address = cluster.getDirectory().readConfig().getCoordinator(name);
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("https://" + address.formatAddress(address.metricsPort()) + "/metrics"))
+                .build();
+        return client.send(request, HttpResponse.BodyHandlers.ofString())
+                .body()
+                .lines()
+                .toList();
     }
 }

@@ -169,7 +169,7 @@ public final class Campaign {
     }
 
     /** Tells a running search its share of the workers, so that it speculates only on workers that would be idle. */
-    void shareWorkers(int runningCampaignCount) {
+    void updateWorkerShare(int runningCampaignCount) {
         int share = Math.max(1, getSearch().getOptions().workerCount() / runningCampaignCount);
         if (hasCurrentSearch() && share != record.getWorkerShare()) {
             record.setWorkerShare(share);

@@ -90,7 +90,7 @@ public final class CampaignStateMachine {
             }
         }
         for (Campaign campaign : runningCampaignsById.values()) {
-            campaign.shareWorkers(runningCampaignsById.size());
+            campaign.updateWorkerShare(runningCampaignsById.size());
             campaign.finishEntry();
         }
         return outcomes;

@@ -110,7 +110,7 @@ final class JobTree {
         Job job = openJobs.remove(jobId);
         workCount += answer.getWorkCount();
         if (answer.getFailingSetCount() > 0) {
-            answers.add(answer);
+            answers.add(answer.toBuilder().clearSubproblems().build());
             setCount += answer.getFailingSetCount();
         }
 
