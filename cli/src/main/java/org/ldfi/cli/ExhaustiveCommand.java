@@ -49,9 +49,10 @@ final class ExhaustiveCommand extends Subcommand {
                     options.maxCrashes(),
                     threadCount);
             ProvisionalCampaign provisional = new ProvisionalCampaign(factory, getErr());
+            RunDeadline deadline = RunDeadline.startClock(campaignOptions.getMaxDurationMs());
             ExhaustiveSearch.Answer answer = provisional.repeatSearch(null, () -> {
                 ExhaustiveSearch.Answer found = searchWithinDuration(search, options);
-                provisional.confirmAnswers();
+                provisional.confirmAnswers(deadline);
                 return found;
             });
             if (answer.failingSets().isEmpty() && answer.experimentCount() == 1 && options.maxFaults() > 0) {

@@ -6,10 +6,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.files.SyncedFiles;
-import org.ldfi.model.TargetException;
 import org.ldfi.report.text.Formats;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
@@ -19,11 +26,13 @@ import org.ldfi.targets.TargetFactory;
  * for all their late work, and starts the search again if that invalidates them. Other targets pass straight through.
  */
 final class ProvisionalCampaign {
-    private static final String JOURNAL_FILE = "unconfirmed.jsonl";
+
+    private static final String WAIT_TIMEOUT_MESSAGE = "--max-duration ended before the wait for late work did";
 
     private final @Nullable ProvisionalAnswers answers;
     private final PrintWriter err;
     private final long startNanos = System.nanoTime();
+    private boolean hasInvalidState;
 
     /** Ends a search whose answers are invalid. */
     private static final class InvalidatedException extends RuntimeException {
@@ -40,28 +49,102 @@ final class ProvisionalCampaign {
     }
 
     /**
-     * Repeats {@code search} until it ends with valid answers. It must call {@link #confirmAnswers} before it concludes.
+     * Repeats {@code search} until it ends with valid answers. It must confirm them before it concludes.
      *
      * @param stateDirectory where the search keeps its results, which are deleted if they prove invalid; or null
      */
     <T> T repeatSearch(@Nullable Path stateDirectory, Supplier<T> search) {
-        try {
-            while (true) {
+        while (true) {
+            try {
                 if (answers != null && stateDirectory != null) {
-                    answers.useJournal(Files.createDirectories(stateDirectory).resolve(JOURNAL_FILE));
+                    boolean isResumed = Files.exists(stateDirectory);
+                    checkInvalidation(answers.beginSearch(Files.createDirectories(stateDirectory), isResumed));
                 }
-                try {
-                    return search.get();
-                } catch (InvalidatedException e) {
-                    err.println(
-                            "Starting the search again: " + Formats.sanitizeText(String.valueOf(e.getMessage())) + ".");
-                    if (stateDirectory != null) {
-                        discardState(stateDirectory);
-                    }
+                T result = search.get();
+                if (hasInvalidState) {
+                    discardState(stateDirectory);
                 }
+                return result;
+            } catch (InvalidatedException e) {
+                restartSearch(stateDirectory, String.valueOf(e.getMessage()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Discards the results in {@code stateDirectory}, and says why. */
+    void restartSearch(@Nullable Path stateDirectory, String reason) {
+        err.println("Starting the search again: " + Formats.sanitizeText(reason) + ".");
+        discardState(stateDirectory);
+    }
+
+    /** Returns why the finished search in {@code stateDirectory} says nothing about the present code, or null. */
+    @Nullable
+    String findCodeChange(Path stateDirectory) {
+        return answers == null ? null : answers.beginSearch(stateDirectory, true);
+    }
+
+    /** Returns the time to keep for {@link #confirmStatus}: one window, and another for the runs that it repeats. */
+    Duration getConfirmationTime() {
+        return answers == null ? Duration.ZERO : answers.getLateWindow().multipliedBy(2);
+    }
+
+    /**
+     * Returns the {@code status} of an ended campaign as it may be reported: with the target's notices, and without a complete
+     * size if its answers are not final by the {@code deadline}. Ends the current search if there is time for another.
+     */
+    CampaignStatus confirmStatus(CampaignStatus status, RunDeadline deadline) {
+        if (answers == null) {
+            return status;
+        }
+        String doubt = null;
+        try {
+            if (status.getSummary().hasCompleteUpTo() || status.getFindingsCount() > 0) {
+                checkInvalidation(awaitConfirmation(answers, deadline.getRemainingMs()));
+            }
+        } catch (TimeoutException e) {
+            doubt = WAIT_TIMEOUT_MESSAGE;
+        } catch (InvalidatedException e) {
+            if (!deadline.isExpired()) {
+                throw e;
+            }
+            hasInvalidState = true;
+            doubt = e.getMessage() + ", and --max-duration left no time to search again";
+        }
+        if (deadline.isExpired()) {
+            answers.abortWork();
+        }
+        CampaignStatus.Builder result = status.toBuilder();
+        if (doubt != null) {
+            result.addNotices(
+                            doubt
+                                    + ". So no size is complete, and a finding of expect.command may be work that had not ended")
+                    .getSummaryBuilder()
+                    .clearCompleteUpTo()
+                    .setVerdict(Verdict.VERDICT_INCOMPLETE)
+                    .setStopReason(StopReason.STOP_REASON_MAX_DURATION);
+        }
+        return result.addAllNotices(answers.listNotices()).build();
+    }
+
+    /** The wait has a thread of its own, since stopping a service cannot be interrupted. */
+    private @Nullable String awaitConfirmation(ProvisionalAnswers provisional, long timeoutMs) throws TimeoutException {
+        FutureTask<@Nullable String> wait = new FutureTask<>(() -> provisional.awaitConfirmation(this::announceWait));
+        Thread thread = new Thread(wait, "late-work");
+        thread.setDaemon(true);
+        thread.start();
+        try {
+            return wait.get(timeoutMs, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause
+                    ? cause
+                    : new IncompleteException("the wait for late work failed: " + Futures.describeFailure(e));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IncompleteException("the wait for late work was interrupted");
+        } finally {
+            wait.cancel(true);
         }
     }
 
@@ -71,11 +154,11 @@ final class ProvisionalCampaign {
     }
 
     /** Waits until the answers so far are final, or ends the current search. */
-    void confirmAnswers() {
+    void confirmAnswers(RunDeadline deadline) {
         try {
-            checkInvalidation(answers == null ? null : answers.awaitConfirmation(this::announceWait));
-        } catch (TargetException e) {
-            throw new IncompleteException("the wait for late work failed: " + e.getMessage());
+            checkInvalidation(answers == null ? null : awaitConfirmation(answers, deadline.getRemainingMs()));
+        } catch (TimeoutException e) {
+            throw new IncompleteException(WAIT_TIMEOUT_MESSAGE);
         }
     }
 
@@ -101,9 +184,16 @@ final class ProvisionalCampaign {
     }
 
     /** The rename is atomic, so an interrupted deletion never leaves the results without their journal. */
-    private static void discardState(Path stateDirectory) throws IOException {
+    private static void discardState(@Nullable Path stateDirectory) {
+        if (stateDirectory == null) {
+            return;
+        }
         Path discarded = stateDirectory.resolveSibling(stateDirectory.getFileName() + ".discarded");
-        SyncedFiles.deleteTree(discarded);
-        SyncedFiles.deleteTree(Files.move(stateDirectory, discarded));
+        try {
+            SyncedFiles.deleteTree(discarded);
+            SyncedFiles.deleteTree(Files.move(stateDirectory, discarded));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

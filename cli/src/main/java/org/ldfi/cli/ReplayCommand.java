@@ -82,8 +82,8 @@ final class ReplayCommand extends Subcommand {
     }
 
     private int reportComparison(FindingRecord finding, Judgement judgement) {
-        boolean isSameFailure =
-                judgement.outcome() == finding.kind() && judgement.reason().equals(finding.reason());
+        boolean isSameFailure = judgement.outcome() == finding.kind()
+                && (judgement.reason().equals(finding.reason()) || differsOnlyInCounts(finding, judgement));
         String digest = StoreJson.formatDigest(judgement.evidenceDigest());
         // The evidence of real services varies in times and routing, so it has no digest.
         if (isSameFailure && (judgement.notes() != null || digest.equals(finding.evidenceDigest()))) {
@@ -98,5 +98,14 @@ final class ReplayCommand extends Subcommand {
                                 : "The campaign saw " + finding.kind().getLabel() + " ("
                                         + Formats.sanitizeText(finding.reason()) + ").");
         return ExitCode.FINDINGS;
+    }
+
+    /** A check of real services may print a count that depends on earlier runs.  */
+    private static boolean differsOnlyInCounts(FindingRecord finding, Judgement judgement) {
+        return judgement.isRealTime() && maskNumbers(finding.reason()).equals(maskNumbers(judgement.reason()));
+    }
+
+    private static String maskNumbers(String reason) {
+        return reason.replaceAll("(?<!status )\\b[0-9]+", "");
     }
 }

@@ -2,6 +2,7 @@ package org.ldfi.cli;
 
 import static org.ldfi.campaign.proto.StopReason.STOP_REASON_MIXED_VERSIONS;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -73,34 +74,50 @@ final class RunCommand extends Subcommand {
                 if (spec.runsCommands() && directory.hasResult()) {
                     checkTargetIsUnchanged(directory, submission.probe());
                 }
+                Path stateDirectory = directory.getPath().resolve(STATE_DIRECTORY);
                 if (hasCompleteResult(directory)) {
+                    String change = provisional.findCodeChange(stateDirectory);
+                    if (change != null) {
+                        throw new InputException(directory.getPath() + ": the directory holds a finished campaign, but "
+                                + change + "; choose another --output");
+                    }
                     return publishStoredResult(directory);
                 }
+                CampaignSize probe = submission.probe();
+                if (spec instanceof TargetSpec.Command
+                        && probe != null
+                        && probe.evidence().version() == null
+                        && Files.exists(stateDirectory)) {
+                    provisional.restartSearch(
+                            stateDirectory,
+                            "the target's code may have changed since the earlier results; a target that reports a 'version' can resume");
+                }
+                deadline.reserveConfirmationTime(provisional.getConfirmationTime());
                 // The reports then take a slow target's traces from the campaign, and run nothing again.
                 TargetProvider.Factory targets =
                         spec.runsCommands() ? reportOptions.attachFactory(factory)::get : factory::openTarget;
-                Path stateDirectory = directory.getPath().resolve(STATE_DIRECTORY);
                 InterruptNotice notice = new InterruptNotice(describeResumption(writer), getErr());
                 try (notice) {
-                    provisional.repeatSearch(stateDirectory, () -> {
+                    return provisional.repeatSearch(stateDirectory, () -> {
                         try (EmbeddedCluster cluster =
                                 EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> targets)) {
-                            return exportFromEmbedded(
+                            exportFromEmbedded(
                                     new CampaignClient(cluster.getClient()),
                                     withStoredKey(definition, writer),
                                     writer,
                                     deadline,
                                     provisional);
+                            provisional.printTotalTime();
+                            // The reports do not wait for the workers and the services to stop.
+                            return outputOptions.publishResult(directory, getOut());
                         }
                     });
                 }
-                provisional.printTotalTime();
-                return outputOptions.publishResult(directory, getOut());
             }
         }
     }
 
-    private CampaignStatus exportFromEmbedded(
+    private void exportFromEmbedded(
             CampaignClient client,
             CampaignDefinition definition,
             CampaignDirectoryWriter writer,
@@ -108,14 +125,12 @@ final class RunCommand extends Subcommand {
             ProvisionalCampaign provisional) {
         long campaignId = submitCampaign(client, definition, writer);
         CampaignStatus status = awaitEnd(
-                client,
-                campaignId,
-                deadline.createEnforcer(client, definition).andThen(unused -> provisional.checkAnswers()));
-        if (status.getSummary().hasCompleteUpTo() || status.getFindingsCount() > 0) {
-            provisional.confirmAnswers();
-        }
-        ResultExporter.exportResult(client, status, writer);
-        return status;
+                client, campaignId, deadline.createEnforcer(client, definition).andThen(unused -> {
+                    if (!deadline.isExpired()) {
+                        provisional.checkAnswers();
+                    }
+                }));
+        ResultExporter.exportResult(client, provisional.confirmStatus(status, deadline), writer);
     }
 
     private int runOnCluster(Path directory, RunDeadline deadline) {

@@ -1,6 +1,7 @@
 package org.ldfi.cli;
 
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -20,12 +21,14 @@ final class RunDeadline {
     private static final double RESERVE_FRACTION = 0.01;
 
     private static final double MAX_RESERVE_FRACTION = 0.2;
+    private static final double MAX_CONFIRMATION_FRACTION = 0.25;
     /** A shorter timeout would take a healthy cluster for an unavailable one. */
     private static final long MIN_CALL_TIMEOUT_MS = 4_000;
 
     private final LongSupplier elapsedMs;
     private final long durationMs;
     private final long reserveMs;
+    private long confirmationMs;
 
     /** A {@code durationMs} of 0 never expires. */
     RunDeadline(long durationMs, LongSupplier elapsedMs) {
@@ -46,12 +49,22 @@ final class RunDeadline {
 
     /** Returns whether the search must end. */
     boolean isExpired() {
-        return elapsedMs.getAsLong() >= durationMs - reserveMs;
+        return elapsedMs.getAsLong() >= durationMs - reserveMs - confirmationMs;
+    }
+
+    /** Ends the search earlier by {@code time}, without which its sizes would not count as complete. A short budget keeps none. */
+    void reserveConfirmationTime(Duration time) {
+        confirmationMs = time.toMillis() <= durationMs * MAX_CONFIRMATION_FRACTION ? time.toMillis() : 0;
+    }
+
+    /** Returns the time until the output files must be begun, which may be negative. */
+    long getRemainingMs() {
+        return durationMs - reserveMs / 2 - elapsedMs.getAsLong();
     }
 
     /** Returns the timeout of a call to the cluster that starts now. */
     long getCallTimeoutMs() {
-        return Math.max(MIN_CALL_TIMEOUT_MS, durationMs - reserveMs / 2 - elapsedMs.getAsLong());
+        return Math.max(MIN_CALL_TIMEOUT_MS, getRemainingMs());
     }
 
     /** Returns a status listener that, after the deadline, lowers the campaign's budget to the time that it has used. */

@@ -28,6 +28,15 @@ import picocli.CommandLine.Option;
         description = "Check a target, and print its size and the estimated cost of a campaign.",
         footer = "%nIt runs the first request once, with no fault.")
 final class ValidateCommand extends Subcommand {
+    private static final Set<FaultKind> DELAY_KINDS = Set.of(
+            FaultKind.DROP_REQUEST,
+            FaultKind.DROP_RESPONSE,
+            FaultKind.DELAY_REQUEST,
+            FaultKind.DELAY_RESPONSE,
+            FaultKind.STALL_RESPONSE,
+            FaultKind.HANG,
+            FaultKind.PARTITION);
+
     @Mixin
     private TargetOptions targetOptions;
 
@@ -63,13 +72,13 @@ final class ValidateCommand extends Subcommand {
                 getOut().flush();
                 describeUncalledServices(size).ifPresent(note -> getErr().println("Note: " + note));
             } else {
-                printSize(spec, size);
+                printSize(spec, factory, size);
             }
             return ExitCode.OK;
         }
     }
 
-    private void printSize(TargetSpec spec, CampaignSize size) {
+    private void printSize(TargetSpec spec, TargetFactory factory, CampaignSize size) {
         SearchOptions options = size.options();
         getOut().println(Formats.sanitizeText(spec.describeSource()) + " is valid");
         if (spec instanceof TargetSpec.MeshText meshText) {
@@ -97,6 +106,8 @@ final class ValidateCommand extends Subcommand {
                 "about " + CampaignSize.formatEstimate(size.countFaultSets()) + " sets of up to "
                         + formatCount(options.maxFaults(), "fault"));
         printField("cost", size.describeCost(spec, campaignOptions.getExperimentDelay()));
+        factory.describeTime(size.estimateExperiments(), estimateDroppedShare(size), Formats::formatDuration)
+                .ifPresent(text -> printField("time", text));
         if (spec instanceof TargetSpec.MeshText meshText) {
             UnreachedSteps.describeSteps(meshText.parseMesh(), options.requests())
                     .forEach(step -> printField("not reached", step));
@@ -105,6 +116,17 @@ final class ValidateCommand extends Subcommand {
         if (!size.evidence().structured() && size.isWholeRun()) {
             printField("note", "the traces show calls but not decisions, so nearly every fault set must run");
         }
+    }
+
+    /** Returns the share of the largest sets that have a fault for which a caller waits. */
+    private static double estimateDroppedShare(CampaignSize size) {
+        long delayCount = size.points().stream()
+                .filter(point -> DELAY_KINDS.contains(point.kind()))
+                .count();
+        return 1
+                - Math.pow(
+                        1 - (double) delayCount / Math.max(1, size.points().size()),
+                        size.options().maxFaults());
     }
 
     private static String describeMesh(Mesh mesh) {

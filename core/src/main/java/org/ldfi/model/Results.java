@@ -9,6 +9,9 @@ public final class Results {
     /** The root's result when a process of real services exits during the run. */
     public static final String PROCESS_EXITED = "process exited";
 
+    /** The result of the root if the check command of real services reports a violation. */
+    public static final String CHECK_FAILED = "check failed";
+
     public static final String OK = "ok";
     public static final String TIMEOUT = "timeout";
     public static final String UNAVAILABLE = "unavailable";

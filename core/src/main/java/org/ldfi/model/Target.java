@@ -13,6 +13,14 @@ public interface Target extends AutoCloseable {
     Evidence run(Experiment experiment) throws TargetException;
 
     /**
+     * As {@link #run}, for a fault set that is too large to be a finding or to complete a size. A target that repeats its
+     * runs, or waits for their late work, need not do so.
+     */
+    default Evidence runExploratory(Experiment experiment) throws TargetException {
+        return run(experiment);
+    }
+
+    /**
      * Runs {@code probe}, if this target can.
      *
      * @return the evidence of each {@linkplain Probe#listTracedInvocations traced invocation}, or nothing if the target only

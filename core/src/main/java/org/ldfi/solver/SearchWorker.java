@@ -71,7 +71,9 @@ public final class SearchWorker {
     /** Runs {@code experiment}, which may stand for a probe, on {@code target}. */
     public TargetAnswer callTarget(Experiment experiment, Target target) throws TargetException {
         if (!experiment.isProbe()) {
-            Evidence evidence = target.run(experiment);
+            Evidence evidence = experiment.faults().size() > options.maxFaults()
+                    ? target.runExploratory(experiment)
+                    : target.run(experiment);
             return new TargetAnswer.WholeRun(evidence, target.offersProbes());
         }
         Probe probe = strategy.createProbe(experiment);

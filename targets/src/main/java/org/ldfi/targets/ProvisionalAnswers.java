@@ -2,6 +2,7 @@ package org.ldfi.targets;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.TargetException;
@@ -11,8 +12,12 @@ import org.ldfi.model.TargetException;
  * draw no conclusion before that.
  */
 public interface ProvisionalAnswers {
-    /** Keeps the unconfirmed experiments in {@code file}, and takes over those that an interrupted process left there. */
-    void useJournal(Path file);
+    /**
+     * Begins a search that keeps its state in {@code directory}. If {@code isResumed}, takes over the unconfirmed experiments that
+     * an earlier process left there, and returns why that state is invalid; otherwise returns null.
+     */
+    @Nullable
+    String beginSearch(Path directory, boolean isResumed);
 
     /** Returns why the answers so far are invalid, or null. The caller must then discard them all, and ask again. */
     @Nullable
@@ -26,4 +31,13 @@ public interface ProvisionalAnswers {
      */
     @Nullable
     String awaitConfirmation(Consumer<Duration> onWait) throws TargetException;
+
+    /** Returns how long {@link #awaitConfirmation} takes at least, after a new kind of run. */
+    Duration getLateWindow();
+
+    /** Returns what the verdict must say about all runs so far, such as the failures that further runs refuted. */
+    List<String> listNotices();
+
+    /** Makes all work in progress, and all further work, fail soon. It does not wait. */
+    void abortWork();
 }

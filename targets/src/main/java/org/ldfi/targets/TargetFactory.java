@@ -3,6 +3,7 @@ package org.ldfi.targets;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.DoubleFunction;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
@@ -27,6 +28,16 @@ public interface TargetFactory extends AutoCloseable {
      * are then provisional.
      */
     default Optional<ProvisionalAnswers> deferLateWork() {
+        return Optional.empty();
+    }
+
+    /**
+     * Estimates the wall time of experiments in real time, after a run without faults; or nothing if the target cannot.
+     *
+     * @param droppedShare the share of the experiments in which a caller waits for its timeout
+     */
+    default Optional<String> describeTime(
+            double experimentCount, double droppedShare, DoubleFunction<String> msFormatter) {
         return Optional.empty();
     }
 

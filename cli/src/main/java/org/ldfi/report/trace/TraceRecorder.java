@@ -38,6 +38,12 @@ public final class TraceRecorder {
             }
 
             @Override
+            public Evidence runExploratory(Experiment experiment) throws TargetException {
+                isFresh = false;
+                return target.runExploratory(experiment);
+            }
+
+            @Override
             public boolean offersProbes() {
                 return target.offersProbes();
             }

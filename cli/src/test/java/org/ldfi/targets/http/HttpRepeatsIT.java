@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static org.ldfi.targets.http.FakeServices.LONG_TIMEOUT;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -15,7 +16,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
-import org.ldfi.model.TargetException;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.http.FakeServices.Call;
@@ -24,14 +24,12 @@ import org.ldfi.targets.http.FakeServices.Call;
 class HttpRepeatsIT extends HttpTargetTestBase {
     @Test
     void failureInAStallOfTheProxyIsVoid() throws Exception {
-        assertThat(runWithStalls(StallFilter.EQUAL_RUN_COUNT + 1).passed()).isTrue();
+        assertThat(runWithStalls(RunClassifier.DELAYED_RUN_COUNT + 1).passed()).isTrue();
     }
 
     @Test
-    void proxyThatAlwaysStallsGivesNoAnswer() {
-        assertThatThrownBy(() -> runWithStalls(Integer.MAX_VALUE))
-                .isInstanceOf(TargetException.class)
-                .hasMessageContaining("stalled");
+    void proxyThatAlwaysStallsGivesNeitherAPassNorAFinding() throws Exception {
+        assertThat(runWithStalls(Integer.MAX_VALUE).notes().flakiness()).contains("stalled");
     }
 
     /** In the first {@code stallCount} runs with the crash, the proxy stalls and the entry service closes the connection. */
@@ -140,17 +138,17 @@ class HttpRepeatsIT extends HttpTargetTestBase {
             return 200;
         });
         services.addService("a", "", call -> 200);
-        Path journal = directory.resolve("journal");
+        Path state = Files.createDirectory(directory.resolve("state"));
         try (TargetFactory interrupted =
                 services.createFactory("path: /", "late_window_ms: 600000\nbuild_id: echo 1")) {
-            interrupted.deferLateWork().orElseThrow().useJournal(journal);
+            interrupted.deferLateWork().orElseThrow().beginSearch(state, false);
             assertThat(runExperiment(interrupted, "error:a.post.x@1").passed()).isTrue();
         }
         failedCall.set(null);
         ProvisionalAnswers answers = services.createFactory("path: /", "late_window_ms: 600000\nbuild_id: echo 1")
                 .deferLateWork()
                 .orElseThrow();
-        answers.useJournal(journal);
+        assertThat(answers.beginSearch(state, true)).isNull();
 
         String invalidation = answers.awaitConfirmation(remaining ->
                 services.executor.submit(() -> services.sendCall(failedCall.get(), "a/late", "", LONG_TIMEOUT)));

@@ -129,7 +129,8 @@ class RealServicesIT {
             HttpTarget target = new HttpTarget(bed);
             target.deferLateWork();
             target.run(BaselineRecorder.removeFaults(experiment));
-            bed.withLease(true, false, first -> bed.withLease(true, true, second -> true));
+            bed.withLease(
+                    CopyPool.LeaseKind.EXCLUSIVE, first -> bed.withLease(CopyPool.LeaseKind.WATCH, second -> true));
 
             assertThat(target.run(experiment).passed()).isTrue();
             assertThat(target.awaitConfirmation(remaining -> {})).contains("disturbed each other");
@@ -139,8 +140,8 @@ class RealServicesIT {
 
     @Test
     void aResumedCampaignKeepsItsResultsOnlyIfTheCodeIsUnchanged() throws IOException {
-        String services =
-                formatService("front", "stale_value $(cat front.conf)", 1) + formatService("store", "leaf", 1);
+        String services = formatService("front", "stale_value $(cat front.conf)", 1) + formatService("store", "leaf", 1)
+                + "build_id: echo 1";
         Path configuration = Files.writeString(writeServices(services).resolveSibling("front.conf"), "--fixed");
         for (int experimentCount : List.of(1, 2)) {
             assertThat(runCampaign("out", services, "--fault-kinds=crash,error", "--max-experiments=" + experimentCount)

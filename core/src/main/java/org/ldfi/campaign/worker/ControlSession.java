@@ -39,6 +39,11 @@ final class ControlSession implements Target {
     }
 
     @Override
+    public Evidence runExploratory(Experiment experiment) throws TargetException {
+        return target.runExploratory(experiment);
+    }
+
+    @Override
     public boolean offersProbes() {
         return target.offersProbes();
     }

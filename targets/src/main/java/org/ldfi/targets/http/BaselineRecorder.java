@@ -14,15 +14,18 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
+import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 
 /** Records the {@link Baseline} of a seed and request, once for each version of the knowledge. */
 record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment) {
     private static final int MAX_START_COUNT = 3;
-    /** For a failure that a busy machine may explain: a timeout, a stall, or one that follows several passes. */
+    /** For a failure that follows several passes. A rare one is likely to come in some run of a long sequence. */
     private static final int MAX_TRANSIENT_START_COUNT = 8;
 
     /** How long the late calls of a run without faults are awaited if its check fails. */
@@ -47,8 +50,8 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         synchronized (slot) {
             if (slot.baseline == null) {
                 bed.checkVersion(knowledge);
-                slot.baseline =
-                        bed.withLease(true, false, new BaselineRecorder(bed, knowledge, faultFree)::recordBaseline);
+                slot.baseline = bed.withLease(
+                        LeaseKind.EXCLUSIVE, new BaselineRecorder(bed, knowledge, faultFree)::recordBaseline);
             }
             return slot.baseline;
         }
@@ -65,7 +68,8 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         Knowledge knowledge = bed.getKnowledge();
         if (experiment.faults().size() == 0 && knowledge.getBaselineSlot(experiment).baseline != null) {
             bed.withLease(
-                    !bed.file.isStateless(), false, new BaselineRecorder(bed, knowledge, experiment)::repeatRequest);
+                    bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
+                    new BaselineRecorder(bed, knowledge, experiment)::repeatRequest);
         }
     }
 
@@ -95,7 +99,8 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         SystemCopy copy = lease.copy();
         boolean isStateless = bed.file.isStateless();
-        StallFilter stallFilter = new StallFilter();
+        RunClassifier classifier = new RunClassifier(Set.of());
+        int failureCount = 0;
         for (int startCount = 1; ; startCount++) {
             Set<String> restarted = isStateless && copy.isHealthy() ? Set.of() : copy.restartSystem();
             if (bed.file.hasTcpService()) {
@@ -115,13 +120,11 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                             knowledge);
                 }
                 bed.checkVersion(knowledge);
-                if (last.hasDelaySymptom() && !stallFilter.acceptRun(last)) {
-                    // A void run does not count as a start.
-                    startCount = Math.max(1, startCount - 1);
-                    continue;
-                }
-                boolean mayBeTransient = last.hasDelaySymptom() || last.hasStall() || runs.size() > 2;
-                if (startCount >= (mayBeTransient ? MAX_TRANSIENT_START_COUNT : MAX_START_COUNT)) {
+                Sample sample = classifier.classifyRun(0, last, true);
+                bed.failures.addSample(experiment, sample);
+                failureCount += sample.isCounted() ? 1 : 0;
+                if (failureCount >= (runs.size() > 2 ? MAX_TRANSIENT_START_COUNT : MAX_START_COUNT)
+                        || startCount == RepeatPolicy.DETECTION_PASS_COUNT) {
                     throw createError(copy, failure, runs.size(), last.slowPath());
                 }
             }
@@ -137,6 +140,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                     last.streamCalls().forEach(call -> knowledge.fixedRoutePaths.add(call.path()));
                 }
                 runs.forEach(bed.names::publishNames);
+                runs.forEach(run -> bed.failures.addSample(experiment, new Sample(0, run, null)));
                 bed.pool.allowCopies(copy);
                 return baseline;
             }
@@ -250,7 +254,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         } else if (runNumber > 1) {
             remedy += "; if a request may not be repeated, put ${run_id} in it or add a 'reset' command";
         }
-        if (OutcomeCheck.CHECK_FAILED.equals(failure.result())) {
+        if (Results.CHECK_FAILED.equals(failure.result()) && !failure.isFinal()) {
             remedy += "; if the check needs work that follows the response, raise settle_ms";
         }
         String attributes = experiment.request().attributes().isEmpty()

@@ -36,7 +36,7 @@ final class Behaviours {
         return digestBehaviours(observation, true);
     }
 
-    /** As {@link #digestBehaviours(Observation)}, but without message contents and the choice of replicas. */
+    /** As {@link #digestBehaviours(Observation)}, but with the faults on its requests in place of message contents and replicas. */
     Map<String, UUID> digestOutlines(Observation observation) {
         return digestBehaviours(observation, false);
     }
@@ -66,12 +66,21 @@ final class Behaviours {
     private String describeExecution(Call call, Observation observation, boolean isExact) {
         Set<String> callees = calleesByService.computeIfAbsent(call.getService(), key -> ConcurrentHashMap.newKeySet());
         call.children().forEach(child -> callees.add(child.getService()));
-        return call.callName() + " " + call.handlerResult() + (isExact ? describeMessages(call) : "")
+        return call.callName() + " " + call.handlerResult()
+                + (isExact ? describeMessages(call) : listFaultKinds(call, observation))
                 + call.children().stream()
                         .map(child -> child.getName() + " " + child.result() + describeDelays(child, observation)
                                 + (isExact ? child.instance() + describeReceivedMessages(child) : ""))
                         .sorted()
                         .collect(Collectors.joining(",", "(", ")"));
+    }
+
+    /** The caller alone decides whether it sends a request again, but only one that was handled takes effect twice. */
+    private static List<FaultKind> listFaultKinds(Call call, Observation observation) {
+        return observation.firedFaults().faults().stream()
+                .filter(fault -> fault.getLocation().equals(call.path()))
+                .map(Fault::kind)
+                .toList();
     }
 
     private String describeMessages(Call call) {

@@ -19,17 +19,16 @@ final class CodeFiles {
     private static final Pattern SKIPPED_NAME =
             Pattern.compile("\\.(?!env).*|node_modules|__pycache__|(services|accepted).*\\.yaml");
     private static final Pattern WORD_SEPARATOR = Pattern.compile("[^\\w./+@-]+");
-    private static final Pattern REMOTE_COMMAND = Pattern.compile("\\b(docker|podman|kubectl|helm|ssh|systemctl)\\b");
     private static final int MAX_DEPTH = 16;
     private static final int MAX_ENTRY_COUNT = 100_000;
 
     private final SortedSet<Path> paths = new TreeSet<>();
     private final Set<String> visitedDirectories = new HashSet<>();
-    private final ServicesFile file;
+
     private int entryCount;
 
     CodeFiles(ServicesFile file) {
-        this.file = file;
+
         addDirectory(file.directory(), "", MAX_DEPTH);
         file.listStartCommands().stream()
                 .flatMap(command -> WORD_SEPARATOR.splitAsStream(command.text().replaceAll("\\$\\{?PWD}?", ".")))
@@ -39,15 +38,6 @@ final class CodeFiles {
 
     SortedSet<Path> getPaths() {
         return paths;
-    }
-
-    /** Returns false if some service runs code that is in no file found here, as one in a container does. */
-    boolean isComplete() {
-        return entryCount <= MAX_ENTRY_COUNT
-                && file.services().stream().allMatch(file::canRestart)
-                && file.listStartCommands().stream()
-                        .noneMatch(command ->
-                                REMOTE_COMMAND.matcher(command.text()).find());
     }
 
     /** A script or a jar may load the files of its type beside it. */

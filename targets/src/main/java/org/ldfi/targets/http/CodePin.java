@@ -15,9 +15,12 @@ import org.ldfi.model.InputException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Keeps the results of two builds out of one verdict, by checksums of the {@link CodeFiles}. Thread-safe. */
+/**
+ * Keeps the results of two builds out of one verdict. Checksums of the {@link CodeFiles} can show that the code has changed, but
+ * never that it has not: a library or an image may be anywhere. So only a {@code build_id} lets results be reused. Thread-safe.
+ */
 final class CodePin {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 3;
     private static final long UNREADABLE = -1;
 
     private final ServicesFile file;
@@ -32,28 +35,24 @@ final class CodePin {
         this.file = file;
     }
 
-    /** Creates {@code pinFile}, or compares the code with it. Returns why earlier results are invalid, or null. */
-    synchronized @Nullable String pinCode(Path pinFile) {
-        if (file.buildId() != null) {
-            return null;
-        }
-        CodeFiles code = new CodeFiles(file);
+    /** Creates {@code pinFile} for a new search. For a resumed one, returns why its results are invalid, or null. */
+    synchronized @Nullable String pinCode(Path pinFile, boolean isResumed) {
         Map<String, Long> checksums = new TreeMap<>();
-        code.getPaths().forEach(path -> checksums.put(path.toString(), computeChecksum(path)));
+        new CodeFiles(file).getPaths().forEach(path -> checksums.put(path.toString(), computeChecksum(path)));
         checksums.forEach((path, checksum) -> {
-            if (Path.of(path).toFile().lastModified() < creationTimeMs) {
+            if (file.buildId() == null && Path.of(path).toFile().lastModified() < creationTimeMs) {
                 inputChecksums.putIfAbsent(path, checksum);
             }
         });
+        if (isResumed) {
+            return file.buildId() == null
+                    ? "the services' code may have changed since the earlier results; a 'build_id' command lets campaigns resume"
+                    : compareWithPin(pinFile);
+        }
         try {
-            if (!Files.exists(pinFile)) {
-                byte[] json = JsonMapper.shared().writeValueAsBytes(new Content(FORMAT_VERSION, checksums));
-                Files.write(pinFile, json, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-                return null;
-            }
-            return code.isComplete()
-                    ? compareWithPin(pinFile)
-                    : "the code of some services is in no local file and may have changed; to resume, add a 'build_id' command";
+            byte[] json = JsonMapper.shared().writeValueAsBytes(new Content(FORMAT_VERSION, checksums));
+            Files.write(pinFile, json, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+            return null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -70,11 +69,14 @@ final class CodePin {
     }
 
     private static @Nullable String compareWithPin(Path pinFile) {
+        if (!Files.exists(pinFile)) {
+            return "the earlier results are from another release of ldfi";
+        }
         try {
             Content content = JsonMapper.shared().readValue(pinFile, Content.class);
             return content.version() == FORMAT_VERSION && content.checksums() != null
                     ? findChange(content.checksums())
-                    : pinFile + " has an unknown format";
+                    : "the earlier results are from another release of ldfi";
         } catch (JacksonException e) {
             return pinFile + " is damaged";
         }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.http.HttpClient;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +42,6 @@ final class CopyPool implements AutoCloseable {
     private @Nullable InputException startFailure;
     private int copyLimit = 1;
     private int failedStartCount;
-    private @Nullable String change;
     private @Nullable Thread soleThread;
     private boolean hasHadSoleUse;
     private boolean isReduced;
@@ -51,6 +49,15 @@ final class CopyPool implements AutoCloseable {
     private Set<String> outsideResources = Set.of();
     private boolean hasWorkingCopy;
     private boolean isClosed;
+
+    /** What a lease is for. */
+    enum LeaseKind {
+        /** A run that others may overlap. */
+        SHARED,
+        EXCLUSIVE,
+        /** An exclusive lease for which a further copy starts, if none is free. Its holder mostly waits. */
+        WATCH
+    }
 
     /** The use of one copy. With an exclusive lease, whatever happens in the copy is the holder's own effect. */
     record Lease(CopyPool pool, SystemCopy copy, int slotCount, boolean isExclusive) implements AutoCloseable {
@@ -109,11 +116,10 @@ final class CopyPool implements AutoCloseable {
         return file.copyCount() == null && canStartCopies(file) && file.hasUnkeyedCheck();
     }
 
-    /** Waits for a running copy. With {@code mustRestart}, it prefers one whose restart cuts no watch for late work. */
-    Lease acquireLease(boolean isExclusive, boolean mustRestart)
-            throws TargetException, IOException, InterruptedException {
+    /** Waits for a running copy.  */
+    Lease acquireLease(LeaseKind kind) throws TargetException, IOException, InterruptedException {
         while (true) {
-            Lease lease = reserveSlots(isExclusive, mustRestart);
+            Lease lease = reserveSlots(kind);
             boolean isUsable = false;
             try {
                 isUsable = lease.copy().isHealthy() || (lease.isExclusive() && startCopy(lease.copy()));
@@ -152,31 +158,32 @@ final class CopyPool implements AutoCloseable {
         notifyAll();
     }
 
-    /**
-     * Goes on with one copy, unless the file sets their number, and returns whether there were more. Copies that share a
-     * database or a file disturb each other.
-     */
-    synchronized boolean reduceToOneCopy() {
-        if (file.copyCount() != null || usedSlotsByCopy.size() <= 1) {
-            return false;
-        }
-        recordInterference();
-        return true;
+    /** Returns whether copies run side by side, and the file does not set their number. */
+    synchronized boolean isReducible() {
+        return file.copyCount() == null && usedSlotsByCopy.size() > 1;
     }
 
-    /** Invalidates the runs so far, and goes on with one copy. */
-    synchronized void recordInterference() {
-        if (!isReduced) {
-            isReduced = true;
-            copyLimit = 1;
-            change =
-                    "the copies of the services disturbed each other, as if they shared state; only one runs from now on";
-        }
+    /** Goes on with one copy, and returns whether that is new. */
+    synchronized boolean reduceToOneCopy() {
+        boolean isNew = !isReduced;
+        isReduced = true;
+        copyLimit = 1;
+        return isNew;
+    }
+
+    /** Returns how many copies can run experiments, as far as the first one has shown. */
+    synchronized int countUsableCopies() {
+        return Math.min(countCopies(file), copyLimit);
+    }
+
+    /** Returns whether {@code count} copies can run experiments and leave one more. */
+    boolean hasSpareCopies(int count) {
+        return countUsableCopies() > count;
     }
 
     /** Returns whether experiments have run side by side although the file does not say that this is safe. */
     synchronized boolean hasUndeclaredCopies() {
-        return file.copyCount() == null && canRunCopies(file) && usedSlotsByCopy.size() > 1;
+        return isReducible() && canRunCopies(file);
     }
 
     /** While {@code isForced}, all copies but the first are stopped before any lease is given. */
@@ -195,7 +202,7 @@ final class CopyPool implements AutoCloseable {
      * instead if there has been such a use before, or {@link #reduceToOneCopy} would have no effect.
      */
     synchronized boolean beginSoleUse() {
-        if (hasHadSoleUse || isReduced || file.copyCount() != null || usedSlotsByCopy.size() <= 1) {
+        if (hasHadSoleUse || isReduced || !isReducible()) {
             return false;
         }
         hasHadSoleUse = true;
@@ -208,20 +215,14 @@ final class CopyPool implements AutoCloseable {
         notifyAll();
     }
 
-    /** Returns a number that grows when the runs so far may have disturbed each other. */
-    synchronized int getVersion() {
-        return isReduced ? 1 : 0;
-    }
-
-    /** Returns why the version has grown since the last call, or null. */
-    synchronized @Nullable String pollChange() {
-        String result = change;
-        change = null;
-        return result;
-    }
-
     synchronized List<SystemCopy> listCopies() {
         return List.copyOf(usedSlotsByCopy.keySet());
+    }
+
+    synchronized List<SystemCopy> listIdleCopies() {
+        return listCopies().stream()
+                .filter(copy -> usedSlotsByCopy.getOrDefault(copy, 0) == 0)
+                .toList();
     }
 
     synchronized void checkOpen() throws TargetException {
@@ -231,8 +232,7 @@ final class CopyPool implements AutoCloseable {
     }
 
     /** Requests are served in order, so that shared leases do not starve an exclusive one. */
-    private synchronized Lease reserveSlots(boolean isExclusive, boolean mustRestart)
-            throws TargetException, IOException, InterruptedException {
+    private synchronized Lease reserveSlots(LeaseKind kind) throws TargetException, IOException, InterruptedException {
         waitingThreads.add(Thread.currentThread());
         try {
             while (true) {
@@ -241,10 +241,10 @@ final class CopyPool implements AutoCloseable {
                     throw startFailure;
                 }
                 SystemCopy copy = Thread.currentThread().equals(soleThread == null ? waitingThreads.peek() : soleThread)
-                        ? chooseCopy(isExclusive, mustRestart)
+                        ? chooseCopy(kind)
                         : null;
                 if (copy != null) {
-                    int slotCount = isExclusive || !copy.isHealthy() ? file.concurrency() : 1;
+                    int slotCount = kind != LeaseKind.SHARED || !copy.isHealthy() ? file.concurrency() : 1;
                     usedSlotsByCopy.merge(copy, slotCount, Integer::sum);
                     return new Lease(this, copy, slotCount, slotCount == file.concurrency());
                 }
@@ -256,37 +256,33 @@ final class CopyPool implements AutoCloseable {
         }
     }
 
-    private @Nullable SystemCopy chooseCopy(boolean isExclusive, boolean mustRestart) throws IOException {
+    private @Nullable SystemCopy chooseCopy(LeaseKind kind) throws IOException {
         boolean mustReduce = (isReduced || isSingleCopyForced) && usedSlotsByCopy.size() > 1;
         if ((mustReduce || soleThread != null)
                 && usedSlotsByCopy.values().stream().anyMatch(usedCount -> usedCount > 0)) {
             return null;
         }
         if (mustReduce) {
-            listCopies().stream().skip(1).forEach(copy -> {
-                usedSlotsByCopy.remove(copy);
-                copy.close();
-            });
+            List<SystemCopy> otherCopies = listCopies().subList(1, usedSlotsByCopy.size());
+            otherCopies.forEach(usedSlotsByCopy::remove);
+            closeCopies(otherCopies);
         }
         Map<SystemCopy, Integer> candidates = new LinkedHashMap<>(usedSlotsByCopy);
         if (hasWatchOnlyCopies() && copyLimit > 1) {
-            candidates.keySet().removeIf(copy -> copy.equals(listCopies().get(0)) == mustRestart);
+            candidates.keySet().removeIf(copy -> copy.equals(listCopies().get(0)) == (kind == LeaseKind.WATCH));
             if (usedSlotsByCopy.entrySet().stream()
                     .anyMatch(entry -> entry.getValue() > 0 && !candidates.containsKey(entry.getKey()))) {
                 return null;
             }
         }
         SystemCopy best = candidates.entrySet().stream()
-                .filter(entry ->
-                        entry.getValue() < (isExclusive || !entry.getKey().isHealthy() ? 1 : file.concurrency()))
+                .filter(entry -> entry.getValue()
+                        < (kind != LeaseKind.SHARED || !entry.getKey().isHealthy() ? 1 : file.concurrency()))
                 // Shared leases fill the busiest copy, which keeps others free for exclusive ones.
-                .min(Comparator.comparingLong((Map.Entry<SystemCopy, Integer> entry) ->
-                                mustRestart ? entry.getKey().getProtectionNanos() : 0)
-                        .thenComparingInt(entry -> -entry.getValue()))
+                .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .orElse(null);
-        boolean needsCopy =
-                best == null ? mustRestart || isCopyWorthStarting() : mustRestart && best.getProtectionNanos() > 0;
+        boolean needsCopy = best == null && (kind == LeaseKind.WATCH || isCopyWorthStarting());
         if (!needsCopy || usedSlotsByCopy.size() >= (isSingleCopyForced ? 1 : copyLimit)) {
             return best;
         }
@@ -337,11 +333,18 @@ final class CopyPool implements AutoCloseable {
         }
     }
 
+    /** Makes all further work on the copies fail at once. Their processes keep running. */
+    synchronized void refuseLeases() {
+        isClosed = true;
+        notifyAll();
+    }
+
     private void stopCopies() {
-        synchronized (this) {
-            isClosed = true;
-            notifyAll();
-        }
-        listCopies().parallelStream().forEach(SystemCopy::close);
+        refuseLeases();
+        closeCopies(listCopies());
+    }
+
+    private static void closeCopies(List<SystemCopy> copies) {
+        SystemProcesses.closeInParallel(copies.stream().map(copy -> copy::close));
     }
 }

@@ -5,6 +5,7 @@ final class CopyTimes {
     private long firstStartNanos;
     private long startNanos;
     private long runNanos;
+    private long runCount;
 
     synchronized void addStart(long durationNanos) {
         firstStartNanos = startNanos == 0 ? durationNanos : firstStartNanos;
@@ -13,6 +14,7 @@ final class CopyTimes {
 
     synchronized void addRun(long durationNanos) {
         runNanos += durationNanos;
+        runCount++;
     }
 
     synchronized long getFirstStartNanos() {
@@ -21,6 +23,10 @@ final class CopyTimes {
 
     synchronized long getStartNanos() {
         return startNanos;
+    }
+
+    synchronized long getMeanRunNanos() {
+        return runNanos / Math.max(1, runCount);
     }
 
     synchronized long getRunNanos() {

@@ -2,17 +2,22 @@ package org.ldfi.targets.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.Exchange;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -23,35 +28,89 @@ import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
 import org.ldfi.targets.http.Knowledge.CallSite;
 import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.StepClient.Response;
+import org.ldfi.targets.http.proxy.CallRecord;
+import org.ldfi.targets.http.proxy.Message;
+import org.ldfi.targets.http.proxy.Secrets;
 
 /**
- * Turns a run into evidence. The root stands for the client's request and the entry service's handler. An attempt's
- * {@code input} is the digest of its request, and its handler's {@code input} is the digest of the response.
+ * Turns a run into evidence. The root stands for the client's request and the entry service's handler.
  */
 final class EvidenceBuilder {
-    private final MessageMasks masks;
+
+    /** Enough for an error message or a small document, and little enough for a report with many findings. */
+    private static final int MAX_BODY_LENGTH = 2000;
+
     private final List<CallSite> refusedCalls;
     private final List<Span> spans = new ArrayList<>();
 
-    private EvidenceBuilder(MessageMasks masks, List<CallSite> refusedCalls) {
-        this.masks = masks;
+    private EvidenceBuilder(List<CallSite> refusedCalls) {
+
         this.refusedCalls = refusedCalls;
     }
 
     /** Returns the evidence of {@code run}, with a refused attempt for each of {@code refusedCalls} whose caller ran. */
-    static Evidence buildEvidence(Observation run, MessageMasks masks, List<CallSite> refusedCalls, RunNotes notes) {
+    static Evidence buildEvidence(Observation run, List<CallSite> refusedCalls, RunNotes notes) {
         Failure failure = run.failure();
         String result = failure == null ? null : failure.result();
-        EvidenceBuilder builder = new EvidenceBuilder(masks, refusedCalls);
+        EvidenceBuilder builder = new EvidenceBuilder(refusedCalls);
         builder.addHandler(Span.NO_PARENT, "request", Objects.requireNonNullElse(result, Results.PASS), run.entry());
         Boolean passed = (failure != null && result == null) ? null : Boolean.valueOf(failure == null);
         return new Evidence(
-                passed, failure == null ? null : failure.reason(), null, false, false, builder.spans, null, notes);
+                passed,
+                failure == null ? null : failure.reason(),
+                null,
+                false,
+                false,
+                builder.spans,
+                null,
+                notes.withExchanges(listExchanges(run)));
+    }
+
+    /** Pairs the {@code requests} that reached the entry services with the {@code responses} that the client got. */
+    static List<Exchange> describeSteps(List<CallRecord> requests, List<Response> responses) {
+        return IntStream.range(0, Math.min(requests.size(), responses.size()))
+                .mapToObj(index -> describeStep(requests.get(index).request(), responses.get(index)))
+                .toList();
+    }
+
+    private static Exchange describeStep(Message request, Response response) {
+        return new Exchange(
+                "",
+                "",
+                request.method(),
+                Secrets.maskSecrets(request.target()),
+                formatBody(request.body().toByteArray()),
+                Objects.requireNonNullElse(response.error(), Integer.toString(response.status())),
+                formatBody(response.body()));
+    }
+
+    /** The margin lets a secret be recognized that the end of the excerpt would cut in two. */
+    private static String formatBody(byte[] body) {
+        int byteCount = Math.min(body.length, MAX_BODY_LENGTH + Secrets.getMaxEncodedLength());
+        String text = Secrets.maskSecrets(new String(body, 0, byteCount, StandardCharsets.UTF_8));
+        int length = Math.min(
+                MAX_BODY_LENGTH, text.length() - (byteCount < body.length ? Secrets.getMaxEncodedLength() : 0));
+        return length == text.length() ? text : text.substring(0, Math.max(0, length)) + "...";
+    }
+
+    private static List<Exchange> listExchanges(Observation run) {
+        return Stream.concat(run.steps().stream(), run.streamCalls().map(EvidenceBuilder::describeAttempt))
+                .toList();
+    }
+
+    /** An HTTP call's name has its method after the service. A command has no target, and its name ends with its verb. */
+    private static Exchange describeAttempt(Call call) {
+        String target = call.request().substring(0, call.request().indexOf(' '));
+        String[] segments = call.callName().split("\\.", -1);
+        String method = segments[target.isEmpty() ? segments.length - 1 : 1].toUpperCase(Locale.ROOT);
+        String caller = call.callerInstance() == null ? "a service" : Call.getService(call.callerInstance());
+        return new Exchange(call.path(), caller, method, target, "", call.result(), "");
     }
 
     /** Returns the injection points that {@code run} reached. */
-    static Set<Fault> collectPoints(Experiment experiment, Observation run, MessageMasks masks) {
-        TraceNode root = EvidenceChecker.checkEvidence(experiment, buildEvidence(run, masks, List.of(), RunNotes.NONE))
+    static Set<Fault> collectPoints(Experiment experiment, Observation run) {
+        TraceNode root = EvidenceChecker.checkEvidence(experiment, buildEvidence(run, List.of(), RunNotes.NONE))
                 .root();
         return InjectionPoints.collectPoints(Objects.requireNonNull(root), FaultKind.PROXIED, point -> true);
     }
@@ -62,7 +121,7 @@ final class EvidenceBuilder {
                 .filter(site -> site.parentPath().equals(call.path()))
                 .forEach(site -> refusedByName.putIfAbsent(site.callName() + RunNotes.REFUSED_SUFFIX, site));
         int childCount = call.children().size() + refusedByName.size();
-        SpanKind kind = new SpanKind.Internal(masks.digestResponse(call), true);
+        SpanKind kind = new SpanKind.Internal(null, true);
         long id = spans.size();
         spans.add(new Span(
                 id,
@@ -102,7 +161,7 @@ final class EvidenceBuilder {
                 handlerResult == null ? 0 : 1,
                 0,
                 formatGroup(call),
-                new SpanKind.Rpc(call.instance(), 0, 0, masks.digestRequest(call))));
+                new SpanKind.Rpc(call.instance(), 0, 0, null)));
         if (handlerResult != null) {
             addHandler(id, "handler", handlerResult, call);
         }

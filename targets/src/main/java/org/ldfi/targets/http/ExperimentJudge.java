@@ -5,11 +5,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -17,52 +18,79 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Knowledge.CallSite;
 import org.ldfi.targets.http.Knowledge.Reach;
-import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
-import org.ldfi.targets.http.Tally.Decision;
+import org.ldfi.targets.http.RepeatPolicy.Decision;
+import org.ldfi.targets.http.RunClassifier.Sample;
+import org.ldfi.targets.http.RunClassifier.VoidCause;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
+import org.ldfi.targets.http.WatchTable.Source;
 
-/**
- * Turns runs of real services into one answer. It repeats an experiment in every phase until the runs agree and every
- * fault that earlier runs show to be reached has fired. Thread-safe.
- */
+/** Turns runs of real services into one answer, with the evidence and the injection points of its runs. Thread-safe. */
 final class ExperimentJudge {
-    private static final int MAX_VOID_ROUND_COUNT = 6;
-    private static final int MAX_ROUND_COUNT = 64;
-    /** This many experiments that fail in one way, a finding's confirmation among them, get twice the runs. */
-    private static final int DOUBLED_FAILURE_COUNT = 3;
-
+    /** Each discovery about names or late work repeats the experiments in progress, and a system has few. */
     private static final int MAX_OUTDATED_COUNT = 50;
 
     private final TestBed bed;
-    private final Consumer<Experiment> onUnwatched;
-    private final Map<String, Integer> countsByFailure = new ConcurrentHashMap<>();
-    private volatile boolean hasVaryingOutcomes;
+    private final BiConsumer<Experiment, Boolean> onUnconfirmed;
 
-    /** {@code onUnwatched} receives each experiment whose answer is the first to rely on the absence of some late work. */
-    ExperimentJudge(TestBed bed, Consumer<Experiment> onUnwatched) {
+    /**
+     * An answer.
+     *
+     * @param isFinal whether neither late work nor further repeats can change it
+     */
+    record Answer(Evidence evidence, boolean isFinal) {}
+
+    private interface Judging {
+        Answer judge(Knowledge knowledge) throws TargetException, IOException, InterruptedException;
+    }
+
+    /**
+     * {@code onUnconfirmed} receives each experiment whose answer awaits repeats, or is the first to rely on the absence of some
+     * late work; and whether that answer is a pass.
+     */
+    ExperimentJudge(TestBed bed, BiConsumer<Experiment, Boolean> onUnconfirmed) {
         this.bed = bed;
-        this.onUnwatched = onUnwatched;
+        this.onUnconfirmed = onUnconfirmed;
     }
 
-    /** Returns the answer, which holds unless late work appears. */
-    Evidence judgeExperiment(Experiment experiment) throws TargetException, IOException, InterruptedException {
-        return judgeExperiment(experiment, true);
+    /** Repeats {@code experiment} in every phase until the {@link RepeatPolicy} decides. */
+    Answer judgeExperiment(Experiment experiment) throws TargetException, IOException, InterruptedException {
+        return judgeWithCurrentKnowledge(knowledge -> judgeExperiment(experiment, knowledge, true));
     }
 
-    /** With {@code showsRefusals}, a failure's evidence has the refused attempts, which may take runs of its subsets. */
-    Evidence judgeExperiment(Experiment experiment, boolean showsRefusals)
+    /** Returns the evidence of one run, on which no verdict relies. */
+    Evidence exploreExperiment(Experiment experiment) throws TargetException, IOException, InterruptedException {
+        return judgeWithCurrentKnowledge(knowledge -> {
+                    Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, experiment);
+                    Observation run = bed.withLease(
+                            chooseLeaseKind(baseline),
+                            lease -> new PhaseRunner(bed, knowledge, baseline, experiment, lease).runOnce());
+                    Reach reach = getBaselineReach(experiment, knowledge, baseline);
+                    List<CallSite> refusedCalls = experiment.faults().faults().stream()
+                            .filter(fault -> run.failure() != null && isRefusal(fault))
+                            .flatMap(fault -> streamRefusedCalls(fault, reach))
+                            .toList();
+                    return new Answer(
+                            buildEvidence(experiment, knowledge, baseline, run, refusedCalls, RunNotes.NONE), true);
+                })
+                .evidence();
+    }
+
+    private Answer judgeWithCurrentKnowledge(Judging judging)
             throws TargetException, IOException, InterruptedException {
         for (int count = 0; count < MAX_OUTDATED_COUNT; count++) {
             Knowledge knowledge = bed.getKnowledge();
             try {
-                return judgeExperiment(experiment, knowledge, showsRefusals);
+                return judging.judge(knowledge);
             } catch (OutdatedRunException e) {
                 bed.pool.checkOpen();
             } catch (HiddenStateException e) {
-                if (!bed.pool.reduceToOneCopy() && bed.getKnowledge().version == knowledge.version) {
-                    return new Evidence(null, null, null, false, false, List.of(), e.getMessage(), RunNotes.NONE);
+                if (!bed.reduceToOneCopy() && bed.getKnowledge().version == knowledge.version) {
+                    return new Answer(
+                            new Evidence(null, null, null, false, false, List.of(), e.getMessage(), RunNotes.NONE),
+                            true);
                 }
             }
         }
@@ -70,173 +98,148 @@ final class ExperimentJudge {
                 + ": the names of calls keep changing; add 'routes' for the paths with generated parts");
     }
 
-    private Evidence judgeExperiment(Experiment experiment, Knowledge knowledge, boolean showsRefusals)
+    /** With {@code showsRefusals}, a failure's evidence has the refused attempts, which may take runs of its subsets. */
+    private Answer judgeExperiment(Experiment experiment, Knowledge knowledge, boolean showsRefusals)
             throws TargetException, IOException, InterruptedException {
         Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, experiment);
-        Set<Fault> expectedFaults = findExpectedFaults(experiment, knowledge, baseline);
-        Tally tally = new Tally(expectedFaults);
+        getBaselineReach(experiment, knowledge, baseline);
         List<RunNotes.Remark> remarks = new ArrayList<>();
+        List<Sample> samples;
         Decision decision;
         if (experiment.faults().size() == 0) {
-            baseline.runs().forEach(run -> tally.addRun(tally.listSamples().isEmpty() ? 0 : 1, run));
-            decision = new Decision(tally.listSamples().get(0), null);
+            samples = IntStream.range(0, baseline.runs().size())
+                    .mapToObj(index ->
+                            new Sample(Math.min(index, 1), baseline.runs().get(index), null))
+                    .toList();
+            decision = new Decision(samples.get(0), null);
             remarks.addAll(Remarks.listRemarks(bed.file, baseline, bed.pool.getOutsideResources()));
         } else {
-            decision = bed.withLease(!PhaseRunner.canShareCopy(bed.file, baseline), false, lease -> {
-                tally.listSamples().clear();
-                return runRounds(
-                        new PhaseRunner(bed, knowledge, baseline, experiment, lease),
-                        tally,
-                        baseline,
-                        knowledge.routing,
-                        expectedFaults);
-            });
-            if (decision.flakiness() != null && tally.hasBothOutcomes()) {
-                bed.interference.checkFlakySet(knowledge, baseline, experiment);
-            } else if (decision.flakiness() == null) {
-                bed.interference.addAnswer(knowledge, experiment, decision.sample());
+            Tally tally = runExperiment(experiment, knowledge, baseline);
+            samples = tally.listSamples();
+            decision = Objects.requireNonNull(tally.getDecision());
+            if (decision.flakiness() == null
+                    && decision.sample().phase() > 0
+                    && samples.stream()
+                            .anyMatch(sample -> sample.phase() == 0
+                                    && !sample.hasFailed()
+                                    && decision.sample().hasFailed())) {
+                remarks.add(
+                        Remarks.createRemark("some fault sets fail a later request, but not the first after a start"));
             }
-            remarks.addAll(tally.listRemarks(experiment.faults(), decision));
         }
-        Observation run = decision.sample().observation();
+        Observation run = decision.sample().run();
         Set<Fault> otherPoints = new TreeSet<>();
         List<CallSite> refusedCalls = List.of();
-        if (run.failure() == null) {
-            Reach reach = collectReach(experiment, tally.listRuns(), baseline, knowledge.routing);
+        if (decision.isPass()) {
+            Reach reach =
+                    collectReach(experiment, samples.stream().map(Sample::run).toList(), baseline, knowledge.routing);
             knowledge.addReach(experiment, reach);
             otherPoints.addAll(reach.points());
-            otherPoints.removeAll(EvidenceBuilder.collectPoints(experiment, run, bed.masks));
+            otherPoints.removeAll(EvidenceBuilder.collectPoints(experiment, run));
         } else if (showsRefusals) {
-            refusedCalls = findRefusedCalls(experiment, knowledge, baseline);
-            Evidence evidence = EvidenceBuilder.buildEvidence(run, bed.masks, refusedCalls, RunNotes.NONE);
-            run = FailoverCheck.refineFailure(bed.file, baseline, knowledge.routing, experiment, run, evidence);
+            refusedCalls = findRefusedCalls(experiment, knowledge);
         }
         remarks.addAll(Remarks.listCommandRemarks(bed));
-        publishRuns(experiment, tally, knowledge, run);
-        return EvidenceBuilder.buildEvidence(
-                run, bed.masks, refusedCalls, new RunNotes(remarks, List.copyOf(otherPoints), decision.flakiness()));
+        boolean isFinal = decision.flakiness() != null || run.isFinalFailure();
+        publishAnswer(experiment, knowledge, decision, samples, isFinal);
+        RunNotes notes = new RunNotes(remarks, List.copyOf(otherPoints), describeFlakiness(experiment, decision));
+        return new Answer(buildEvidence(experiment, knowledge, baseline, run, refusedCalls, notes), isFinal);
     }
 
-    private Decision runRounds(
-            PhaseRunner runner, Tally tally, Baseline baseline, ReplicaRouting routing, Set<Fault> expectedFaults)
-            throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        Set<Fault> unfiredFaults = new TreeSet<>(expectedFaults);
-        int routingPassCount = 0;
-        for (int round = 1; round <= MAX_ROUND_COUNT + 2 * routingPassCount; round++) {
-            runner.runRound(tally, round > 2 && !unfiredFaults.isEmpty() && !baseline.isRandom());
-            tally.listRuns()
-                    .forEach(run -> unfiredFaults.removeAll(run.firedFaults().faults()));
-            routing.learnRouting(bed.file, baseline, tally);
-            routingPassCount = routing.countRequiredPasses(bed.file, baseline, tally.listRuns());
-            if (unfiredFaults.isEmpty()) {
-                Decision decision =
-                        decideOutcome(tally, baseline, routing, Math.max(runner.getMinPassCount(), routingPassCount));
-                if (decision != null) {
-                    return decision;
-                }
-            } else if (round >= (baseline.isRandom() ? MAX_ROUND_COUNT : MAX_VOID_ROUND_COUNT)) {
-                return describeVoidRuns(tally, unfiredFaults.iterator().next(), baseline);
-            }
-        }
-        return tally.describeFlakiness();
-    }
-
-    private @Nullable Decision decideOutcome(Tally tally, Baseline baseline, ReplicaRouting routing, int minPassCount) {
-        List<Observation> runs = tally.listRuns();
-        List<Fault> faults = runs.get(0).faults().faults();
+    /** Returns a tally that has a decision. */
+    private Tally runExperiment(Experiment experiment, Knowledge knowledge, Baseline baseline)
+            throws TargetException, IOException, InterruptedException {
         int repeatCount = bed.file.repeatCount();
-        // An outcome that varies at random shows mostly under single faults, which are few.
-        int doubledCount = repeatCount == 1 ? 1 : 2 * repeatCount;
-        int passCount = faults.size() == 1 ? doubledCount : repeatCount;
-        passCount = hasVaryingOutcomes ? Math.max(passCount, Tally.OUTWEIGHING_RUN_COUNT) : passCount;
-        String failureKey = runs.stream()
-                .filter(run -> run.failure() != null)
-                .map(run -> run.failure() + " "
-                        + faults.stream().map(Fault::getRealService).toList())
-                .findFirst()
-                .orElse("");
-        int failureCount = countsByFailure.getOrDefault(failureKey, 0) < DOUBLED_FAILURE_COUNT
-                ? Math.max(passCount, doubledCount)
-                : passCount;
-        if (runs.stream().allMatch(this::hasReachedRequestTimeout)) {
-            passCount = hasVaryingOutcomes ? passCount : repeatCount;
-            failureCount = repeatCount;
+        // An outcome that varies shows mostly under single faults, and the slow ones get no further repeats.
+        int passCount = experiment.faults().size() == 1 && repeatCount > 1 ? 2 * repeatCount : repeatCount;
+        Tally tally = bed.withLease(chooseLeaseKind(baseline), lease -> {
+            Tally current = new Tally(
+                    bed, knowledge, baseline, experiment, passCount, bed.failures.countUnexplainedFailures(experiment));
+            new PhaseRunner(bed, knowledge, baseline, experiment, lease).runUntilDecided(current);
+            return current;
+        });
+        Decision decision = Objects.requireNonNull(tally.getDecision());
+        Fault unfiredFault = tally.findUnfiredFault();
+        if (decision.flakiness() == null) {
+            bed.interference.addAnswer(knowledge, experiment, decision.sample());
+        } else if (unfiredFault != null && decision.sample().voidCause() == VoidCause.UNFIRED_FAULT) {
+            checkHiddenState(unfiredFault, decision.sample().run(), baseline);
+        } else if (bed.failures.countUnexplainedFailures(experiment) > 0) {
+            bed.interference.checkFlakySet(knowledge, baseline, experiment);
         }
-        passCount = Math.max(minPassCount, passCount);
-        Decision decision =
-                routing.hasRoutedCrash(bed.file, baseline, runs.get(0).faults())
-                        ? tally.decideByAnyFailure(passCount, Math.max(2, repeatCount))
-                        : tally.decide(passCount, failureCount);
-        if (decision != null) {
-            countsByFailure.merge(failureKey, 1, Integer::sum);
-            hasVaryingOutcomes = hasVaryingOutcomes || decision.flakiness() != null;
-        }
-        return decision;
+        return tally;
     }
 
-    /** Such runs are too slow to double: they got no response, or a caller never gave up on a dropped message. */
-    private boolean hasReachedRequestTimeout(Observation run) {
-        long timeoutNanos = bed.file.steps().get(0).timeout().toNanos();
-        return (run.failure() != null
-                        && OutcomeCheck.NO_RESPONSE.equals(run.failure().result()))
-                || run.streamCalls().anyMatch(call -> call.endNanos() - call.startNanos() >= timeoutNanos);
+    private LeaseKind chooseLeaseKind(Baseline baseline) {
+        return PhaseRunner.canShareCopy(bed.file, baseline) ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE;
     }
 
-    private Decision describeVoidRuns(Tally tally, Fault fault, Baseline baseline) {
-        Tally.Sample sample = tally.listSamples().get(0);
-        boolean hasPath = fault.getLocation().contains("@");
-        String service = sample.observation().findCallerService(hasPath ? fault.getLocation() : "");
-        // The caller of a plain TCP service is unknown.
-        String caller = bed.file.getService(fault.getRealService()).isOpaque() ? "a service" : service;
-        String difference =
-                caller + " no longer makes the call that " + fault + " needs, although earlier runs made it";
+    /** A call that no longer comes shows state in its caller, unless that caller has been restarted. */
+    private void checkHiddenState(Fault fault, Observation run, Baseline baseline) {
+        String service = run.findCallerService(fault.getLocation().contains("@") ? fault.getLocation() : "");
         if (!baseline.isRandom() && !bed.file.canRestart(bed.file.getService(service))) {
-            throw new HiddenStateException(difference);
+            // The caller of a plain TCP service is unknown.
+            throw new HiddenStateException(
+                    (bed.file.getService(fault.getRealService()).isOpaque() ? "a service" : service)
+                            + " no longer makes the call that " + fault + " needs, although earlier runs made it");
         }
-        return new Decision(sample, difference + "; that call depends on a race, or on state that outlives a restart");
     }
 
-    /** Returns the faults that must fire: those that the experiment without them reached. A refusal leaves no record. */
-    private Set<Fault> findExpectedFaults(Experiment experiment, Knowledge knowledge, Baseline baseline) {
-        Set<Fault> faults = new HashSet<>();
-        for (Fault fault : experiment.faults().faults()) {
-            Reach reach = findReach(removeFault(experiment, fault), knowledge, baseline);
-            if (!isRefusal(fault) && reach != null && reach.reliablePoints().contains(fault)) {
-                faults.add(fault);
-            }
-        }
-        return faults;
+    private @Nullable String describeFlakiness(Experiment experiment, Decision decision) {
+        String reason = bed.failures.getReason(experiment);
+        return decision.flakiness() == null || reason.isEmpty()
+                ? decision.flakiness()
+                : decision.flakiness() + " (" + reason + ")";
+    }
+
+    private Evidence buildEvidence(
+            Experiment experiment,
+            Knowledge knowledge,
+            Baseline baseline,
+            Observation run,
+            List<CallSite> refusedCalls,
+            RunNotes notes) {
+        return EvidenceBuilder.buildEvidence(
+                FailoverCheck.refineFailure(bed.file, baseline, knowledge.routing, experiment, run, refusedCalls),
+                refusedCalls,
+                notes);
     }
 
     /** Returns the calls that a crashed instance has refused: those that it gets in the experiment without its crash. */
-    private List<CallSite> findRefusedCalls(Experiment experiment, Knowledge knowledge, Baseline baseline)
+    private List<CallSite> findRefusedCalls(Experiment experiment, Knowledge knowledge)
             throws TargetException, IOException, InterruptedException {
         List<CallSite> sites = new ArrayList<>();
         for (Fault fault : experiment.faults().faults().stream()
                 .filter(ExperimentJudge::isRefusal)
                 .toList()) {
             Experiment subset = removeFault(experiment, fault);
-            if (findReach(subset, knowledge, baseline) == null) {
+            if (knowledge.findReach(subset) == null) {
                 judgeExperiment(subset, knowledge, false);
             }
-            Reach reach = findReach(subset, knowledge, baseline);
-            (reach == null ? List.<CallSite>of() : reach.sites())
-                    .stream()
-                            .filter(site -> fault.subject()
-                                    .equals(
-                                            fault.kind() == FaultKind.CRASH
-                                                    ? site.instance()
-                                                    : Call.getService(site.instance())))
-                            .forEach(sites::add);
+            Stream.ofNullable(knowledge.findReach(subset))
+                    .flatMap(reach -> streamRefusedCalls(fault, reach))
+                    .forEach(sites::add);
         }
         return sites;
     }
 
-    private @Nullable Reach findReach(Experiment experiment, Knowledge knowledge, Baseline baseline) {
-        if (experiment.faults().size() == 0 && knowledge.findReach(experiment) == null) {
-            knowledge.addReach(experiment, collectReach(experiment, baseline.runs(), baseline, knowledge.routing));
+    private static Stream<CallSite> streamRefusedCalls(Fault refusal, Reach reach) {
+        return reach.sites().stream()
+                .filter(site -> refusal.subject()
+                        .equals(
+                                refusal.kind() == FaultKind.CRASH
+                                        ? site.instance()
+                                        : Call.getService(site.instance())));
+    }
+
+    private Reach getBaselineReach(Experiment experiment, Knowledge knowledge, Baseline baseline) {
+        Experiment faultFree = BaselineRecorder.removeFaults(experiment);
+        Reach reach = knowledge.findReach(faultFree);
+        if (reach == null) {
+            reach = collectReach(faultFree, baseline.runs(), baseline, knowledge.routing);
+            knowledge.addReach(faultFree, reach);
         }
-        return knowledge.findReach(experiment);
+        return reach;
     }
 
     /** With random routing, a call may go to any replica. */
@@ -252,11 +255,10 @@ final class ExperimentJudge {
                 .min()
                 .orElse(0);
         for (Observation run : passingRuns) {
-            Set<Fault> runPoints = EvidenceBuilder.collectPoints(experiment, run, bed.masks);
+            Set<Fault> runPoints = EvidenceBuilder.collectPoints(experiment, run);
             points.addAll(runPoints);
             if (run.countOwnFailures() == minFailureCount) {
-                reliablePoints.addAll(
-                        EvidenceBuilder.collectPoints(experiment, run.removeStrayRetries(passingRuns), bed.masks));
+                reliablePoints.addAll(EvidenceBuilder.collectPoints(experiment, run.removeStrayRetries(passingRuns)));
             }
             run.streamCalls().forEach(call -> {
                 sites.add(new CallSite(call.getParentPath(), call.callName(), call.instance()));
@@ -268,31 +270,44 @@ final class ExperimentJudge {
                 }
             });
         }
+        // The calls of a run may be hidden among background traffic, but a fault in the whole instance still meets
+        // them.
+        for (String instance : bed.names.listBypassedInstances()) {
+            points.addAll(List.of(
+                    new Fault(FaultKind.CRASH, instance),
+                    new Fault(FaultKind.HANG, instance),
+                    new Fault(FaultKind.OUTAGE, Call.getService(instance))));
+        }
         return new Reach(points, reliablePoints, List.copyOf(sites));
     }
 
-    /** Records what the answer relies on: the names of its calls, and the absence of late work. */
-    private void publishRuns(Experiment experiment, Tally tally, Knowledge knowledge, Observation chosenRun) {
-        tally.listRuns().forEach(bed.names::publishNames);
+    /** Records what the answer relies on: the names of its calls, the absence of late work, and further repeats. */
+    private void publishAnswer(
+            Experiment experiment, Knowledge knowledge, Decision decision, List<Sample> samples, boolean isFinal) {
+        samples.forEach(sample -> bed.names.publishNames(sample.run()));
         bed.checkVersion(knowledge);
-        boolean isUnwatched = false;
-        for (Tally.Sample sample : tally.listSamples()) {
-            Observation run = sample.observation();
-            if (!chosenRun.isFinalFailure() && !run.isFinalFailure() && run.slowPath() == null) {
-                isUnwatched |= bed.watches.requireWatches(
-                        new WatchTable.Source(experiment, sample.phase()), bed.behaviours.digestOutlines(run));
+        bed.failures.addAnswer(experiment, decision.isPass());
+        boolean isUnconfirmed =
+                experiment.faults().size() == 1 && bed.repeater.addAnswer(experiment, decision, samples);
+        for (Sample sample : isFinal ? List.<Sample>of() : samples) {
+            // A stray timeout would not come again when the run is repeated for its watch.
+            if (sample.hasFailed() != decision.isPass()
+                    && (sample.run().slowPath() == null || sample.equals(decision.sample()))) {
+                Source source = new Source(experiment, sample.phase(), decision.isPass());
+                isUnconfirmed |= bed.watches.requireWatches(
+                        source, bed.behaviours.digestOutlines(sample.run()).values());
             }
         }
-        if (isUnwatched) {
-            onUnwatched.accept(experiment);
+        if (isUnconfirmed) {
+            onUnconfirmed.accept(experiment, decision.isPass());
         }
     }
 
-    private static boolean isRefusal(Fault fault) {
+    static boolean isRefusal(Fault fault) {
         return fault.kind() == FaultKind.CRASH || fault.kind() == FaultKind.OUTAGE;
     }
 
-    private static Experiment removeFault(Experiment experiment, Fault fault) {
+    static Experiment removeFault(Experiment experiment, Fault fault) {
         return new Experiment(
                 experiment.seed(), experiment.request(), experiment.faults().without(fault));
     }

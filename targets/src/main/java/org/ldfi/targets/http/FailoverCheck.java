@@ -11,8 +11,10 @@ import org.ldfi.lineage.FailurePath;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Results;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
+import org.ldfi.targets.http.Knowledge.CallSite;
 import org.ldfi.targets.http.Observation.Failure;
 
 /** Separates two causes of a failed call: its replicas were exhausted, or the caller tried only one of them. */
@@ -29,11 +31,12 @@ final class FailoverCheck {
             ReplicaRouting routing,
             Experiment experiment,
             Observation run,
-            Evidence evidence) {
+            List<CallSite> refusedCalls) {
         Failure failure = run.failure();
         if (failure == null || !Results.FAIL.equals(failure.result())) {
             return run;
         }
+        Evidence evidence = EvidenceBuilder.buildEvidence(run, refusedCalls, RunNotes.NONE);
         FailurePath path = FailurePath.traceFailure(Objects.requireNonNull(
                 EvidenceChecker.checkEvidence(experiment, evidence).root()));
         if (!(path.nodes().get(path.nodes().size() - 1).getKind() instanceof SpanKind.Rpc origin)

@@ -4,16 +4,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.ProvisionalAnswers;
+import org.ldfi.targets.http.CopyPool.LeaseKind;
 
 /**
  * Real services as a target. By default an answer is given only after the window for its late work has passed. After
@@ -23,15 +28,16 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     private static final String CODE_PIN_FILE = "code-checksums.json";
 
+    private static final String JOURNAL_FILE = "unconfirmed.jsonl";
+
     private final TestBed bed;
     private final CodePin codePin;
-    private final AtomicReference<@Nullable String> codeChange = new AtomicReference<>();
     private final ExperimentJudge judge;
     private final LateWorkWatch watch;
     private volatile boolean isDeferred;
     private volatile @Nullable String buildId;
     private volatile @Nullable ExperimentJournal journal;
-    private volatile List<Experiment> inheritedExperiments = List.of();
+    private volatile Map<Experiment, Boolean> inheritedAnswers = Map.of();
 
     private interface Action<T> {
         T perform() throws TargetException, IOException, InterruptedException;
@@ -40,7 +46,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     HttpTarget(TestBed bed) {
         this.bed = bed;
         this.codePin = new CodePin(bed.file);
-        this.judge = new ExperimentJudge(bed, this::recordUnwatched);
+        this.judge = new ExperimentJudge(bed, this::recordUnconfirmed);
         this.watch = new LateWorkWatch(bed);
     }
 
@@ -54,52 +60,58 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             BaselineRecorder.verifyBaseline(bed, experiment);
             while (true) {
                 Knowledge knowledge = bed.getKnowledge();
-                Evidence evidence = judge.judgeExperiment(experiment);
-                if (isDeferred || isFinal(evidence) || watch.awaitWindow(knowledge, remaining -> {})) {
-                    readBuildId(experiment.faults().size() == 0);
-                    return addBuildId(evidence);
+                if (bed.repeater.isOverdue()) {
+                    bed.repeater.repeatExperiments(knowledge);
+                }
+                ExperimentJudge.Answer answer = judge.judgeExperiment(experiment);
+                if (isDeferred || answer.isFinal() || watch.awaitWindow(knowledge, remaining -> {})) {
+                    // No caller asks for the notices of answers that are not deferred, so they travel with each answer.
+                    return completeEvidence(
+                            experiment, answer.evidence(), isDeferred ? List.of() : listNotices(experiment::equals));
                 }
             }
         });
     }
 
     @Override
-    public void useJournal(Path file) {
-        journal = new ExperimentJournal(file);
-        inheritedExperiments = new ExperimentJournal(file).readExperiments();
-        // No answer has been used yet, so earlier changes invalidate nothing.
-        if (inheritedExperiments.isEmpty()) {
+    public Evidence runExploratory(Experiment experiment) throws TargetException {
+        return performAction(() -> completeEvidence(experiment, judge.exploreExperiment(experiment), List.of()));
+    }
+
+    @Override
+    public @Nullable String beginSearch(Path directory, boolean isResumed) {
+        ExperimentJournal newJournal = new ExperimentJournal(directory.resolve(JOURNAL_FILE));
+        journal = newJournal;
+        inheritedAnswers = newJournal.readExperiments();
+        if (!isResumed) {
+            // No answer has been used yet, so earlier discoveries invalidate nothing.
             pollInvalidation();
         }
-        codeChange.set(codePin.pinCode(file.resolveSibling(CODE_PIN_FILE)));
+        return codePin.pinCode(directory.resolve(CODE_PIN_FILE), isResumed);
     }
 
     @Override
     public @Nullable String pollInvalidation() {
         bed.getKnowledge();
-        String change = bed.settleTimes.pollChange();
+        String reason = bed.invalidations.pollReason();
         String name = bed.names.pollChangedName();
-        String background = bed.untraced.pollChange();
-        change = change == null ? background : change;
-        String reduction = bed.pool.pollChange();
-        change = reduction == null ? change : reduction;
-        String changedCode = codeChange.getAndSet(null);
-        change = changedCode == null ? change : changedCode;
-        if (change == null && name == null) {
+        if (reason == null && name == null) {
             return null;
         }
         bed.watches.clearRequirements();
-        inheritedExperiments = List.of();
-        return change == null ? "the name " + name + " proved not to identify one call in every run" : change;
+        bed.failures.clearAnswers();
+        inheritedAnswers = Map.of();
+        return reason == null ? "the name " + name + " proved not to identify one call in every run" : reason;
     }
 
     @Override
     public @Nullable String awaitConfirmation(Consumer<Duration> onWait) throws TargetException {
         performAction(() -> {
-            LateWorkWatch.runInParallel(inheritedExperiments.stream()
-                    .<Callable<Boolean>>map(experiment -> () -> isFinal(judge.judgeExperiment(experiment)))
-                    .toList());
-
+            try (TaskGroup tasks = new TaskGroup()) {
+                inheritedAnswers.forEach(
+                        (experiment, hasPassed) -> tasks.submitTask(() -> repeatAnswer(experiment, hasPassed)));
+                tasks.awaitTasks();
+            }
             return true;
         });
         while (true) {
@@ -109,21 +121,58 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                     || performAction(
                             () -> watch.awaitWindow(knowledge, onWait) && bed.interference.verifyAnswers(knowledge))) {
                 codePin.checkUnchanged();
-
                 return invalidation;
             }
         }
     }
 
-    /** A campaign's runs without faults read it again, which shows a deployment during the campaign. */
-    private void readBuildId(boolean mustRefresh) throws TargetException, IOException, InterruptedException {
-        if (bed.file.buildId() != null && (buildId == null || mustRefresh)) {
-            buildId = bed.withLease(
-                    false, false, lease -> lease.copy().getProcesses().readBuildId());
+    private void repeatAnswer(Experiment experiment, boolean hasPassed)
+            throws TargetException, IOException, InterruptedException {
+        Evidence evidence = judge.judgeExperiment(experiment).evidence();
+        boolean isPass = Boolean.TRUE.equals(evidence.passed())
+                && Objects.requireNonNull(evidence.notes()).flakiness() == null;
+        if (hasPassed && !isPass) {
+            bed.invalidations.invalidateAnswers(
+                    "[" + experiment.faults() + "] passed before the interruption, and does not now");
         }
     }
 
-    private Evidence addBuildId(Evidence evidence) {
+    @Override
+    public Duration getLateWindow() {
+        return bed.file.timing().lateWindow();
+    }
+
+    @Override
+    public List<String> listNotices() {
+        return listNotices(experiment -> true);
+    }
+
+    private List<String> listNotices(Predicate<Experiment> isListed) {
+        return Stream.of(
+                        bed.failures.listNotices(isListed).stream(),
+                        bed.notices.stream(),
+                        bed.repeater.describeMissedRate().stream())
+                .flatMap(Function.identity())
+                .toList();
+    }
+
+    @Override
+    public void abortWork() {
+        bed.pool.refuseLeases();
+    }
+
+    /** Adds the build's id and {@code notices}. Runs without faults read the id again, which shows a deployment during the campaign. */
+    private Evidence completeEvidence(Experiment experiment, Evidence evidence, List<String> notices)
+            throws TargetException, IOException, InterruptedException {
+        if (bed.file.buildId() != null
+                && (buildId == null || experiment.faults().size() == 0)) {
+            buildId = bed.withLease(
+                    LeaseKind.SHARED, lease -> lease.copy().getProcesses().readBuildId());
+        }
+        RunNotes notes = Objects.requireNonNull(evidence.notes());
+        List<RunNotes.Remark> remarks = Stream.concat(
+                        notes.remarks().stream(), notices.stream().map(Remarks::createRemark))
+                .toList();
         return new Evidence(
                 evidence.passed(),
                 evidence.reason(),
@@ -132,21 +181,14 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                 evidence.attributesTraced(),
                 evidence.spans(),
                 evidence.nondeterminism(),
-                evidence.notes());
+                new RunNotes(remarks, notes.otherPoints(), notes.flakiness()).withExchanges(notes.exchanges()));
     }
 
-    private void recordUnwatched(Experiment experiment) {
+    private void recordUnconfirmed(Experiment experiment, boolean hasPassed) {
         ExperimentJournal current = journal;
         if (current != null) {
-            current.appendExperiment(experiment);
+            current.appendExperiment(experiment, hasPassed);
         }
-    }
-
-    /** Late work cannot undo a failed response, but it can change what the check command sees. */
-    private static boolean isFinal(Evidence evidence) {
-        return evidence.nondeterminism() != null
-                || (Boolean.FALSE.equals(evidence.passed())
-                        && !evidence.spans().get(0).result().equals(OutcomeCheck.CHECK_FAILED));
     }
 
     private <T> T performAction(Action<T> action) throws TargetException {

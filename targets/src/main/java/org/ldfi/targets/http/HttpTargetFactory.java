@@ -1,8 +1,10 @@
 package org.ldfi.targets.http;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -15,6 +17,9 @@ import org.ldfi.targets.TargetFactory;
 
 /** Opens targets that share the running copies of the services. Closing it stops them. */
 public final class HttpTargetFactory implements TargetFactory {
+    /** No run without faults shows the callers' timeouts, so an estimate assumes this one. */
+    private static final Duration TYPICAL_TIMEOUT = Duration.ofSeconds(1);
+
     private final ServicesFile file;
     private final TestBed bed;
     private final HttpTarget target;
@@ -44,6 +49,30 @@ public final class HttpTargetFactory implements TargetFactory {
     public Optional<ProvisionalAnswers> deferLateWork() {
         target.deferLateWork();
         return Optional.of(target);
+    }
+
+    @Override
+    public Optional<String> describeTime(
+            double experimentCount, double droppedShare, DoubleFunction<String> msFormatter) {
+        CopyTimes times = bed.pool.listCopies().get(0).getTimes();
+        int copyCount = bed.pool.countUsableCopies();
+        double runMs =
+                times.getMeanRunNanos() / 1e6 + file.timing().settleTime().toMillis();
+        // Beside its repeats, an experiment on services with state has a run without faults, and at most about one
+        // restart.
+        double experimentMs =
+                file.repeatCount() * runMs + (file.isStateless() ? 0 : runMs + times.getFirstStartNanos() / 1e6);
+        double baseMs = file.timing().lateWindow().toMillis() + experimentCount * experimentMs / copyCount;
+        double droppedCount = Math.ceil(experimentCount * droppedShare / copyCount);
+        Duration requestTimeout = file.steps().get(0).timeout();
+        return Optional.of(
+                "about " + msFormatter.apply(baseMs + droppedCount * file.repeatCount() * TYPICAL_TIMEOUT.toMillis())
+                        + " on " + (copyCount == 1 ? "one copy" : copyCount + " copies") + " of the services"
+                        + (droppedCount == 0
+                                ? ""
+                                : " if callers time out after " + TYPICAL_TIMEOUT.toSeconds() + " s; "
+                                        + msFormatter.apply(baseMs + (droppedCount + 1) * requestTimeout.toMillis())
+                                        + " if they wait for the request's timeout_ms"));
     }
 
     @Override

@@ -9,42 +9,49 @@ import java.util.stream.Collectors;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.TargetException;
-import org.ldfi.targets.http.WatchTable.Source;
+import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.CopyPool.LeaseKind;
+import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.RepeatPolicy.Decision;
+import org.ldfi.targets.http.RunClassifier.Sample;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /** Tests whether outcomes depend on a database or a file that copies of the system share. Thread-safe. */
 final class InterferenceCheck {
-    private static final int RUN_COUNT = 20;
-
-    /** How many passes, and how many failures, are verified. */
+    /** How many passes, and how many failures, are verified. They run one after another, before the verdict. */
     private static final int MAX_ANSWER_COUNT = 8;
 
     private final TestBed bed;
     private final Map<List<Object>, Answer> answersByKind = new LinkedHashMap<>();
     private int knowledgeVersion;
 
-    private record Answer(Source source, boolean hasFailed) {}
+    private record Answer(Experiment experiment, int phase, boolean hasFailed) {}
 
     InterferenceCheck(TestBed bed) {
         this.bed = bed;
     }
 
-    /** Keeps the first failure with each reason and faulted services, and the first pass of each kind of fault in each service. */
-    synchronized void addAnswer(Knowledge knowledge, Experiment experiment, Tally.Sample sample) {
+    /**
+     * Keeps the first failure with each reason and faulted services, and the first pass of each kind of fault in each service. A
+     * request without a response is left out, since its repeat would cost the whole timeout.
+     */
+    synchronized void addAnswer(Knowledge knowledge, Experiment experiment, Sample sample) {
         if (knowledge.version > knowledgeVersion) {
             knowledgeVersion = knowledge.version;
             answersByKind.clear();
         }
         List<Fault> faults = experiment.faults().faults();
-        Observation.Failure failure = sample.observation().failure();
-        if (answersByKind.values().stream()
-                        .filter(answer -> answer.hasFailed() == sample.hasFailed())
-                        .count()
-                < MAX_ANSWER_COUNT) {
+        Failure failure = sample.run().failure();
+        long count = answersByKind.values().stream()
+                .filter(answer -> answer.hasFailed() == sample.hasFailed())
+                .count();
+        if (count < MAX_ANSWER_COUNT && !sample.run().hasTimedOut()) {
             answersByKind.putIfAbsent(
                     List.of(
                             failure == null ? faults.get(0).kind() : failure,
                             faults.stream().map(Fault::getRealService).collect(Collectors.toSet())),
-                    new Answer(new Source(experiment, sample.phase()), sample.hasFailed()));
+                    new Answer(experiment, sample.phase(), sample.hasFailed()));
         }
     }
 
@@ -56,29 +63,15 @@ final class InterferenceCheck {
         bed.pool.forceSingleCopy(true);
         try {
             for (Answer answer : listAnswers()) {
-                Baseline baseline = BaselineRecorder.getBaseline(
-                        bed, knowledge, answer.source().experiment());
-                if (!bed.withLease(
-                        true,
-                        false,
-                        lease -> canReproduce(
-                                new PhaseRunner(
-                                        bed,
-                                        knowledge,
-                                        baseline,
-                                        answer.source().experiment(),
-                                        lease),
-                                answer.source().getPhase(baseline),
-                                answer.hasFailed()))) {
-                    bed.pool.recordInterference();
-                    return false;
-                }
+                Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, answer.experiment());
+                bed.withLease(LeaseKind.EXCLUSIVE, lease -> verifyAnswer(answer, knowledge, baseline, lease));
+                bed.checkVersion(knowledge);
             }
             return true;
         } catch (HiddenStateException e) {
-            bed.pool.recordInterference();
+            bed.recordInterference();
             return false;
-        } catch (TestBed.OutdatedRunException e) {
+        } catch (OutdatedRunException e) {
             return false;
         } finally {
             bed.pool.forceSingleCopy(false);
@@ -89,12 +82,21 @@ final class InterferenceCheck {
         return List.copyOf(answersByKind.values());
     }
 
-    private static boolean canReproduce(PhaseRunner runner, int phase, boolean hasFailed)
-            throws RunExecutor.DisturbedRunException, TargetException, IOException, InterruptedException {
-        for (int count = 0; count < RUN_COUNT; count++) {
-            if ((runner.runWithoutState(phase).failure() != null) == hasFailed) {
-                return true;
-            }
+    /** One run with the same outcome suffices. Otherwise the experiment is decided anew. */
+    private boolean verifyAnswer(Answer answer, Knowledge knowledge, Baseline baseline, Lease lease)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        PhaseRunner runner = new PhaseRunner(bed, knowledge, baseline, answer.experiment(), lease);
+        Tally tally = new Tally(bed, knowledge, baseline, answer.experiment(), RepeatPolicy.MAJORITY_RUN_COUNT, 0);
+        runner.addVerifiedRun(
+                tally, Math.min(answer.phase(), baseline.predecessors().size()), Set.of());
+        if (tally.listSamples().stream().anyMatch(sample -> sample.hasFailed() == answer.hasFailed())) {
+            return true;
+        }
+        Decision decision = runner.runUntilDecided(tally);
+        if (decision.flakiness() != null) {
+            bed.invalidateByFailure(answer.experiment());
+        } else if (decision.isPass() == answer.hasFailed()) {
+            bed.recordInterference();
         }
         return false;
     }
@@ -106,23 +108,17 @@ final class InterferenceCheck {
             return;
         }
         try {
-            if (bed.withLease(
-                    true,
-                    false,
-                    lease -> hasOneOutcome(new PhaseRunner(bed, knowledge, baseline, experiment, lease)))) {
-                bed.pool.reduceToOneCopy();
+            if (bed.withLease(LeaseKind.EXCLUSIVE, lease -> {
+                lease.copy().restartSystem();
+                // The failure beside other copies is the one that these runs must refute.
+                Tally tally = new Tally(bed, knowledge, baseline, experiment, 1, 1);
+                Decision decision = new PhaseRunner(bed, knowledge, baseline, experiment, lease).runUntilDecided(tally);
+                return decision.flakiness() == null;
+            })) {
+                bed.reduceToOneCopy();
             }
         } finally {
             bed.pool.endSoleUse();
         }
-    }
-
-    private static boolean hasOneOutcome(PhaseRunner runner)
-            throws RunExecutor.DisturbedRunException, TargetException, IOException, InterruptedException {
-        Tally tally = new Tally(Set.of());
-        while (tally.listSamples().size() < RUN_COUNT && !tally.hasBothOutcomes()) {
-            runner.runRound(tally, tally.listSamples().isEmpty());
-        }
-        return !tally.hasBothOutcomes();
     }
 }

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,12 @@ final class Knowledge {
     final Set<String> fixedRoutePaths = ConcurrentHashMap.newKeySet();
 
     final ReplicaRouting routing = new ReplicaRouting();
+
+    /** The locations of the faults that have made a caller wait for its timeout. */
+    final Set<String> delayedLocations = ConcurrentHashMap.newKeySet();
+
+    /** The failed checks that newly started processes have shown, each with the services that had faults. */
+    final Set<List<Object>> verifiedCheckFailures = ConcurrentHashMap.newKeySet();
 
     /** The behaviours of newly started instances in their first request. */
     private final Set<UUID> firstBehaviours = ConcurrentHashMap.newKeySet();
@@ -69,6 +76,20 @@ final class Knowledge {
 
     synchronized @Nullable Reach findReach(Experiment experiment) {
         return reachesByExperiment.get(experiment);
+    }
+
+    /** Returns the faults that must fire: those that the experiment without them reached. A refusal leaves no record. */
+    Set<Fault> findExpectedFaults(Experiment experiment) {
+        Set<Fault> faults = new HashSet<>();
+        for (Fault fault : experiment.faults().faults()) {
+            Reach reach = findReach(ExperimentJudge.removeFault(experiment, fault));
+            if (!ExperimentJudge.isRefusal(fault)
+                    && reach != null
+                    && reach.reliablePoints().contains(fault)) {
+                faults.add(fault);
+            }
+        }
+        return faults;
     }
 
     /** Stores {@code reach}, and drops the least recently used ones beyond the limit. */

@@ -2,75 +2,284 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.CopyPool.LeaseKind;
+import org.ldfi.targets.http.Recheck.LateFailure;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.RunExecutor.HeldRun;
+import org.ldfi.targets.http.RunExecutor.PassedCheck;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
 import org.ldfi.targets.http.WatchTable.Source;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.ldfi.targets.http.proxy.LateCall;
 
 /**
- * Waits for the late work of the answers so far. A restart discards the pending work of a process, so the behaviours whose
- * watch it cut are shown again first, on processes that then stay up for the whole window.
+ * Follows each behaviour that an answer relies on by the window for late work. There are two kinds of watch, and all run side by side:
+ *
+ * <ul>
+ *   <li>After the faults have ended. Several runs share a copy, which then stays idle while their checks are repeated.
+ *   <li>While the faults last, with a copy for each run. It is for the late work that no trace id links to its run.
+ * </ul>
+ *
+ * Late work lengthens the {@link SettleTimes}, which invalidates the answers. Thread-safe.
  */
-record LateWorkWatch(TestBed bed) {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LateWorkWatch.class);
-    private static final int MAX_PASS_COUNT = 5;
+final class LateWorkWatch {
+    /** More shared copies would cost more in starts than their shorter sequences of runs save. */
+    private static final int MAX_GROUP_COUNT = 4;
+
+    private final TestBed bed;
+    private final Duration window;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Set<WatchKey> completedWatches = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasLateExit;
+    private volatile boolean hasExpiringCheck;
+
+    /** A watch stays valid in later searches, unless the waits of its run change. */
+    private record WatchKey(Source source, SettleTimes.Waits waits, boolean keepsFaults) {}
+
+    LateWorkWatch(TestBed bed) {
+        this.bed = bed;
+        this.window = bed.file.timing().lateWindow();
+    }
 
     /**
-     * Returns true when the window has passed for every answer. Returns false as soon as {@code knowledge} is outdated.
+     * Returns true when the window has passed for every answer, and the single faults have been repeated. Returns false as
+     * soon as {@code knowledge} is outdated.
      *
-     * @param onWait receives the duration of each wait: before a restart, and once nothing more has to run
+     * @param onWait receives the duration of each wait
      */
     boolean awaitWindow(Knowledge knowledge, Consumer<Duration> onWait)
             throws TargetException, IOException, InterruptedException {
+        lock.lockInterruptibly();
         try {
-            if (!bed.file.keepsStatePerRun()) {
-                // These runs keep their copy idle for the window, which also completes the watches for their calls.
-                bed.lateChecks.watchChecks(knowledge, onWait);
+            List<Source> sources = window.isZero() ? List.of() : bed.watches.listSources();
+            if (sources.isEmpty()
+                    || !bed.pool.hasSpareCopies(MAX_GROUP_COUNT + bed.repeater.countPendingExperiments())) {
+                bed.repeater.repeatExperiments(knowledge);
             }
-            for (int pass = 0;
-                    pass < MAX_PASS_COUNT && !bed.file.timing().lateWindow().isZero();
-                    pass++) {
-                bed.watches.protectWatches();
-                boolean mustRestart = pass > 0;
-                runInParallel(bed.watches.listUnwatchedSources().stream()
-                        .<Callable<Boolean>>map(source -> () -> repeatSource(source, knowledge, mustRestart, onWait))
-                        .toList());
-            }
-            bed.watches
-                    .listUnwatchedSources()
-                    .forEach(source -> LOGGER.info(
-                            "a run of [{}] did not repeat, so its late work was not awaited",
-                            source.experiment().faults()));
-            bed.watches.dropUnwatchedSources(source -> true);
-            bed.watches.protectWatches();
-            bed.lateEvents.awaitCommands(knowledge, onWait);
-            bed.lateEvents.traceEvents(knowledge);
-            bed.checkVersion(knowledge);
-            bed.lateChecks.watchChecks(knowledge, onWait);
-            Duration remaining = bed.watches.protectWatches();
-            onWait.accept(remaining);
-            bed.awaitTime(remaining, knowledge);
-            bed.lateEvents.traceEvents(knowledge);
+            do {
+                hasLateExit |= bed.pollLateExit(knowledge);
+                bed.checkVersion(knowledge);
+            } while (watchSources(sources, knowledge, onWait));
             classifyIdleCalls();
             bed.checkVersion(knowledge);
             return true;
         } catch (OutdatedRunException e) {
             return false;
         } catch (HiddenStateException e) {
-            if (!bed.pool.reduceToOneCopy()) {
+            if (!bed.reduceToOneCopy()) {
                 throw e;
             }
             return false;
+        } finally {
+            lock.unlock();
         }
+    }
+
+    /** Performs the watches that {@code sources} lack, and returns whether there were any. */
+    private boolean watchSources(List<Source> sources, Knowledge knowledge, Consumer<Duration> onWait)
+            throws TargetException, IOException, InterruptedException {
+        List<Source> heldSources = sources.stream()
+                .filter(source -> needsHeldFaults(source) && !isCompleted(source, true))
+                .toList();
+        List<Source> openSources = sources.stream()
+                .filter(source -> !isCompleted(source, false)
+                        && (needsRecheck(source) || !Duration.ZERO.equals(bed.watches.findRemainingTime(source))))
+                .toList();
+        boolean hasRepeats = bed.repeater.countPendingExperiments() > 0;
+        List<Duration> remainingTimes = openSources.stream()
+                .filter(source -> !needsRecheck(source))
+                .map(bed.watches::findRemainingTime)
+                .filter(Objects::nonNull)
+                .toList();
+        // Any further run may restart a process, and so end the watches that the search's own runs have begun.
+        if (heldSources.isEmpty() && !hasRepeats && remainingTimes.size() == openSources.size()) {
+            Duration remaining =
+                    remainingTimes.stream().max(Comparator.naturalOrder()).orElse(Duration.ZERO);
+            onWait.accept(remaining);
+            bed.awaitTime(remaining, knowledge);
+            return !openSources.isEmpty();
+        }
+        onWait.accept(heldSources.isEmpty() && openSources.isEmpty() ? Duration.ZERO : window);
+        try (TaskGroup tasks = new TaskGroup()) {
+            splitSources(openSources).forEach(group -> tasks.submitTask(() -> watchGroup(group, knowledge, tasks)));
+            heldSources.forEach(source -> tasks.submitTask(() -> watchHeldFaults(source, knowledge)));
+            tasks.submitTask(() -> bed.repeater.repeatExperiments(knowledge));
+            tasks.awaitTasks();
+        }
+        return true;
+    }
+
+    private boolean needsRecheck(Source source) {
+        return source.isPass() && bed.file.expectation().command() != null && !hasExpiringCheck;
+    }
+
+    /**
+     * A plain TCP command and an exit carry no trace id, so only an otherwise idle copy shows their run. Only a check can see
+     * what a late command has changed. A call after a fault in a TCP service may be caused by the end of that fault.
+     */
+    private boolean needsHeldFaults(Source source) {
+        return hasLateExit
+                || (bed.file.hasTcpService() && bed.file.expectation().command() != null)
+                || bed.pool.listCopies().stream()
+                        .map(SystemCopy::getRegistry)
+                        .anyMatch(registry -> registry.hasRecoveryCall()
+                                && registry.hasTcpFault(source.experiment().faults()));
+    }
+
+    private Collection<List<Source>> splitSources(List<Source> sources) {
+        boolean canShare = bed.file.expectation().command() == null || bed.file.keepsStatePerRun();
+        int sharedCount = bed.pool.hasSpareCopies(MAX_GROUP_COUNT) ? MAX_GROUP_COUNT : 1;
+        int groupCount = canShare ? sharedCount : sources.size();
+        return IntStream.range(0, sources.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> index % groupCount, Collectors.mapping(sources::get, Collectors.toList())))
+                .values();
+    }
+
+    /** Runs the first of {@code group} on a new system, and the others after it. Those that need a restart become another group. */
+    private void watchGroup(List<Source> group, Knowledge knowledge, TaskGroup tasks)
+            throws TargetException, IOException, InterruptedException {
+        List<Baseline> baselines = new ArrayList<>();
+        for (Source source : group) {
+            baselines.add(BaselineRecorder.getBaseline(bed, knowledge, source.experiment()));
+        }
+        bed.withLease(LeaseKind.WATCH, lease -> {
+            Map<Source, WatchKey> keysBySource = new HashMap<>();
+            Map<PassedCheck, Source> sourcesByCheck = new HashMap<>();
+            for (int index = 0; index < group.size(); index++) {
+                Source source = group.get(index);
+                WatchKey key = createKey(source, false);
+                PhaseRunner runner = new PhaseRunner(bed, knowledge, baselines.get(index), source.experiment(), lease);
+                int phase = source.getPhase(baselines.get(index));
+                if (index == 0) {
+                    showOnNewSystem(source, runner, phase);
+                } else if (!showsSource(source, runner.runWithoutRestart(phase))) {
+                    continue;
+                }
+                keysBySource.put(source, key);
+                Stream.ofNullable(lease.copy().getPassedCheck())
+                        .filter(check -> needsRecheck(source))
+                        .forEach(check -> sourcesByCheck.put(check, source));
+            }
+            List<Source> otherSources = group.stream()
+                    .filter(source -> !keysBySource.containsKey(source))
+                    .toList();
+            if (!otherSources.isEmpty()) {
+                tasks.submitTask(() -> watchGroup(otherSources, knowledge, tasks));
+            }
+            long endNanos = System.nanoTime() + window.toNanos();
+            Recheck recheck = new Recheck(bed.executor, sourcesByCheck.keySet(), window);
+            for (LateFailure late; (late = recheck.awaitFailure(time -> bed.awaitTime(time, knowledge))) != null; ) {
+                if (group.size() == 1) {
+                    return addLateFailure(late, knowledge, baselines.get(0), lease);
+                }
+                // Another run may have caused the failure, so it must repeat on an idle copy.
+                Source source = Objects.requireNonNull(sourcesByCheck.get(late.check()));
+                bed.failures.addFailure(source.experiment(), late.failure(), "other runs had shared its copy");
+                keysBySource.remove(source);
+                tasks.submitTask(() -> watchGroup(List.of(source), knowledge, tasks));
+            }
+            bed.awaitTime(Duration.ofNanos(endNanos - System.nanoTime()), knowledge);
+            hasLateExit |= lease.copy().pollExit();
+            return completedWatches.addAll(keysBySource.values());
+        });
+    }
+
+    /** Random routing and races can give a run other behaviours, so it has several tries. */
+    private void showOnNewSystem(Source source, PhaseRunner runner, int phase)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        for (int runCount = 1; ; runCount++) {
+            Observation run = runner.runWithoutState(phase);
+            if (run.failure() != null && source.isPass()) {
+                runner.verifyFailedPass(phase, run);
+            }
+            if (showsSource(source, run)) {
+                return;
+            }
+            if (runCount == RepeatPolicy.MAJORITY_RUN_COUNT) {
+                bed.notices.add("late work: a run of [" + source.experiment().faults()
+                        + "] made calls that its repeats did not, so only the repeats were followed by the window");
+                return;
+            }
+        }
+    }
+
+    private boolean showsSource(Source source, @Nullable Observation run) {
+        return run != null
+                && (run.failure() == null || !source.isPass())
+                && bed.behaviours.digestOutlines(run).values().containsAll(bed.watches.getOutlines(source));
+    }
+
+    /**
+     * Returns whether {@code late} is an effect of the faults. A check that fails as late after a run without faults reads state
+     * that expires.
+     */
+    private boolean addLateFailure(LateFailure late, Knowledge knowledge, Baseline baseline, Lease lease)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Experiment experiment = late.check().experiment();
+        if (experiment.faults().size() > 0) {
+            new PhaseRunner(bed, knowledge, baseline, BaselineRecorder.removeFaults(experiment), lease)
+                    .runWithoutState(0);
+            Recheck control = new Recheck(
+                    bed.executor,
+                    Stream.ofNullable(lease.copy().getPassedCheck()).toList(),
+                    late.delay());
+            if (control.awaitFailure(time -> bed.awaitTime(time, knowledge)) == null) {
+                bed.failures.addFailure(experiment, late.failure(), null);
+                bed.settleTimes.addLateCheckFailure(experiment.faults(), late.delay());
+                return true;
+            }
+        }
+        hasExpiringCheck = true;
+        bed.notices.add("late work: expect.command also fails some time after a run without faults ("
+                + late.failure().reason() + "), so it was not repeated in the window");
+        return false;
+    }
+
+    private void watchHeldFaults(Source source, Knowledge knowledge)
+            throws TargetException, IOException, InterruptedException {
+        Experiment experiment = source.experiment();
+        Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, experiment);
+        bed.withLease(LeaseKind.WATCH, lease -> {
+            WatchKey key = createKey(source, true);
+            new PhaseRunner(bed, knowledge, baseline, experiment, lease)
+                    .enterPhaseWithoutState(source.getPhase(baseline));
+            HeldRun held = bed.executor.holdFaults(lease, experiment, time -> bed.awaitTime(time, knowledge));
+            bed.classifyLateCalls(lease, held.untracedCalls());
+            LateCall event = held.lateEvent();
+            if (event != null
+                    && !event.instance().isEmpty()
+                    && bed.file.getService(Call.getService(event.instance())).isOpaque()) {
+                bed.backgroundCommands.watchIdleCopy(lease.copy(), event, window);
+            }
+            bed.checkVersion(knowledge);
+            if (event != null) {
+                bed.settleTimes.addLateCall(event);
+            }
+            if (held.exit() != null) {
+                bed.failures.addFailure(experiment, held.exit(), null);
+            }
+            bed.checkVersion(knowledge);
+            return completedWatches.add(key);
+        });
     }
 
     private void classifyIdleCalls() throws TargetException, IOException, InterruptedException {
@@ -79,62 +288,18 @@ record LateWorkWatch(TestBed bed) {
                 .distinct()
                 .toList());
         if (!names.isEmpty()) {
-            bed.withLease(true, true, lease -> {
+            bed.withLease(LeaseKind.WATCH, lease -> {
                 bed.classifyLateCalls(lease, names);
                 return true;
             });
         }
     }
 
-    private boolean repeatSource(Source source, Knowledge knowledge, boolean mustRestart, Consumer<Duration> onWait)
-            throws TargetException, IOException, InterruptedException {
-        Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, source.experiment());
-        int phase = source.getPhase(baseline);
-        return bed.withLease(true, mustRestart, lease -> {
-            bed.checkVersion(knowledge);
-            if (!bed.watches.listUnwatchedSources().contains(source)) {
-                return false;
-            }
-            PhaseRunner runner = new PhaseRunner(bed, knowledge, baseline, source.experiment(), lease);
-            if (mustRestart) {
-                onWait.accept(Duration.ofNanos(lease.copy().getProtectionNanos()));
-                Observation run = runner.runAfterRestart(phase);
-                if (baseline.rotatingServices().isEmpty()) {
-                    // Whatever still differs from the answer's runs is a race, which another restart would not settle.
-                    bed.watches.dropUnwatchedSources(source::equals);
-                    bed.watches.requireWatches(
-                            source, run.isFinalFailure() ? Map.of() : bed.behaviours.digestOutlines(run));
-                }
-            } else {
-                runner.runWithoutRestart(phase);
-            }
-            bed.watches.protectWatches();
-            return true;
-        });
+    private boolean isCompleted(Source source, boolean keepsFaults) {
+        return completedWatches.contains(createKey(source, keepsFaults));
     }
 
-    /** Runs the tasks on enough threads for all copies, and throws the first failure. */
-    static void runInParallel(List<Callable<Boolean>> tasks) throws TargetException, IOException, InterruptedException {
-        runInParallel(tasks, CopyPool.MAX_COPY_COUNT);
-    }
-
-    static void runInParallel(List<Callable<Boolean>> tasks, int threadCount)
-            throws TargetException, IOException, InterruptedException {
-        ExecutorService executor = Executors.newFixedThreadPool(threadCount);
-        try {
-            for (Future<Boolean> future : tasks.stream().map(executor::submit).toList()) {
-                future.get();
-            }
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof TargetException cause) {
-                throw cause;
-            }
-            if (e.getCause() instanceof RuntimeException cause) {
-                throw cause;
-            }
-            throw new IOException(e.getCause());
-        } finally {
-            executor.shutdownNow();
-        }
+    private WatchKey createKey(Source source, boolean keepsFaults) {
+        return new WatchKey(source, bed.settleTimes.getWaits(source.experiment().faults()), keepsFaults);
     }
 }

@@ -46,12 +46,7 @@ final class MessageMasks {
     }
 
     String digestRequest(Call call) {
-        return digestRequest(call.callName(), call.request());
-    }
-
-    /** The digest covers the call's name, because several services may receive the same target and body. */
-    String digestRequest(String callName, String request) {
-        return computeDigest(callName) + digestMessage(new Message(callName, false), request);
+        return digestMessage(new Message(call.callName(), false), call.request());
     }
 
     String digestResponse(Call call) {

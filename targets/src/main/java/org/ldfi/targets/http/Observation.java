@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Exchange;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 
@@ -17,6 +18,7 @@ import org.ldfi.model.Results;
  * One run: what the proxies recorded, and how it was judged.
  *
  * @param entry stands for the client's request; its children are the entry service's calls
+ * @param steps the client's requests with their responses, for reports
  * @param failure null for a pass
  * @param firedFaults the faults that met an attempt. A crash is never among them, because a refusal leaves no record
  * @param slowPath an attempt that timed out although no fault explains it
@@ -26,6 +28,7 @@ import org.ldfi.model.Results;
  */
 record Observation(
         Call entry,
+        List<Exchange> steps,
         @Nullable Failure failure,
         FaultSet faults,
         FaultSet firedFaults,
@@ -39,30 +42,68 @@ record Observation(
      *
      * @param result the result of the root span, or null if the run cannot be judged
      * @param remedy what to do if a run without faults fails in this way
+     * @param responseFailure if the check command failed after a failed response: how that response failed
      */
-    record Failure(@Nullable String result, String reason, String remedy) {
+    record Failure(
+            @Nullable String result,
+            String reason,
+            String remedy,
+            @Nullable Failure responseFailure) {
+        Failure(@Nullable String result, String reason, String remedy) {
+            this(result, reason, remedy, null);
+        }
+
         /** Appends the 1-based {@code stepNumber} to the reason, unless {@code stepCount} is 1. */
         Failure withStep(int stepNumber, int stepCount) {
             return stepCount == 1
                     ? this
                     : new Failure(result, reason + " in step " + stepNumber + " of " + stepCount, remedy);
         }
+
+        /** Returns this failure of a response together with {@code checkFailure}, if that is a violation. */
+        Failure withCheck(@Nullable Failure checkFailure) {
+            return checkFailure == null || checkFailure.result() == null
+                    ? this
+                    : new Failure(checkFailure.result(), checkFailure.reason() + " (" + reason + ")", remedy, this);
+        }
+
+        /** Returns whether no late work can change the outcome. */
+        boolean isFinal() {
+            return responseFailure != null || (result != null && !result.equals(Results.CHECK_FAILED));
+        }
+
+        private boolean isClosedConnection() {
+            return responseFailure == null
+                    ? reason.startsWith(StepClient.CONNECTION_CLOSED)
+                    : responseFailure.isClosedConnection();
+        }
+
+        private boolean isTimeout() {
+            return responseFailure == null
+                    ? OutcomeCheck.NO_RESPONSE.equals(result) && !isClosedConnection()
+                    : responseFailure.isTimeout();
+        }
     }
 
     Observation withFailure(Failure newFailure) {
         return new Observation(
-                entry, newFailure, faults, firedFaults, slowPath, hasStall, untracedCalls, lifetimes, endNanos);
+                entry, steps, newFailure, faults, firedFaults, slowPath, hasStall, untracedCalls, lifetimes, endNanos);
     }
 
     /** Returns whether the run has failed in a way that no late work can change. */
     boolean isFinalFailure() {
-        return failure != null && failure.result() != null && !failure.result().equals(OutcomeCheck.CHECK_FAILED);
+        return failure != null && failure.isFinal();
+    }
+
+    /** Returns whether the client got no response within its timeout. */
+    boolean hasTimedOut() {
+        return failure != null && failure.isTimeout();
     }
 
     /** Returns whether the run has an unexplained timeout or a closed connection, which a late message can cause. */
     boolean hasDelaySymptom() {
         return slowPath != null
-                || (failure != null && failure.reason().startsWith(StepClient.CONNECTION_CLOSED))
+                || (failure != null && failure.isClosedConnection())
                 || streamCalls().anyMatch(call -> call.result().equals(Results.CLOSED));
     }
 
@@ -88,6 +129,7 @@ record Observation(
                 .toList();
         return new Observation(
                 entry.removeCalls(strayPaths),
+                steps,
                 failure,
                 faults,
                 firedFaults,

@@ -16,15 +16,13 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Compares a run with the {@code expect} section of the services file. */
 record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
-    /** The root's result if the check command fails. Work that comes later can still change that outcome. */
-    static final String CHECK_FAILED = "check failed";
 
     static final String NO_RESPONSE = "no response";
     static final String REMEDY = "correct the services, the request or 'expect'";
 
     /** Returns how the response of any step fails, or null. */
     @Nullable
-    Failure checkStatus(Response response) {
+    Failure checkStatus(Response response, boolean hasFaults) {
         if (response.error() != null) {
             return new Failure(NO_RESPONSE, response.error(), REMEDY);
         }
@@ -32,6 +30,10 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
         boolean isAccepted = expectation.statuses().isEmpty()
                 ? status / 100 == 2
                 : expectation.statuses().contains(status);
+        // A system that is already broken would pass under every fault.
+        boolean isToleratedError =
+                status >= 500 && expectation.statuses().stream().anyMatch(other -> other < 400);
+        isAccepted = hasFaults ? isAccepted || isCleanFailure(response) : isAccepted && !isToleratedError;
         return isAccepted ? null : new Failure(Results.FAIL, "the response has status " + status, REMEDY);
     }
 
@@ -39,9 +41,15 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
     @Nullable
     Failure checkBody(Response response) {
         String text = expectation.bodyText();
-        return text == null || new String(response.body(), StandardCharsets.UTF_8).contains(text)
+        return text == null
+                        || isCleanFailure(response)
+                        || new String(response.body(), StandardCharsets.UTF_8).contains(text)
                 ? null
                 : new Failure(Results.FAIL, "the response does not contain '" + text + "'", REMEDY);
+    }
+
+    private boolean isCleanFailure(Response response) {
+        return expectation.mayFail() && response.status() >= 400;
     }
 
     /** Exit code 0 is a pass, and 1 a violation whose reason is the last line of output. Anything else is no answer. */
@@ -70,7 +78,7 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
             String remedy = "make 'expect.command' exit with 0 for a pass and 1 for a violation";
             return switch (exitCode) {
                 case 0 -> null;
-                case 1 -> new Failure(CHECK_FAILED, lastLine, REMEDY);
+                case 1 -> new Failure(Results.CHECK_FAILED, lastLine, REMEDY);
                 case -1 -> new Failure(null, "the check command did not finish in time", remedy);
                 default ->
                     new Failure(null, "the check command exited with code " + exitCode + ": " + lastLine, remedy);

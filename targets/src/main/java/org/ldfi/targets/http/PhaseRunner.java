@@ -1,24 +1,24 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.UUID;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.RepeatPolicy.Decision;
+import org.ldfi.targets.http.RunClassifier.VoidCause;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 import org.ldfi.targets.http.ServicesFile.Service;
-import org.ldfi.targets.http.proxy.LateCall;
-import org.ldfi.targets.http.proxy.Run;
 
 /**
  * Runs one experiment on one copy of the system, as if that had just started. Phase 0 is the first request after a start,
@@ -28,7 +28,8 @@ import org.ldfi.targets.http.proxy.Run;
  * shown. Otherwise those processes restart, and the run is repeated. journal/fresh-runs.md has the alternatives.
  */
 final class PhaseRunner {
-    private static final int MAX_SLOW_RUN_COUNT = 6;
+
+    private static final Set<FaultKind> DROP_KINDS = Set.of(FaultKind.DROP_REQUEST, FaultKind.DROP_RESPONSE);
 
     private final TestBed bed;
     private final Knowledge knowledge;
@@ -36,11 +37,16 @@ final class PhaseRunner {
     private final Experiment experiment;
     private final Lease lease;
     private final SplittableRandom random;
-    private final StallFilter stallFilter = new StallFilter();
     /** The instances that may hold state, and that ldfi can restart. */
     private final Set<String> suspectInstances;
 
     private @Nullable Observation previousRun;
+
+    /** The latest run that failed on used processes only. Until new ones do the same, each run restarts its instances. */
+    private @Nullable PhaseRun unverifiedFailure;
+
+    /** A run, and the instances that were restarted for it. */
+    private record PhaseRun(int phase, Observation run, Set<String> restarted) {}
 
     PhaseRunner(TestBed bed, Knowledge knowledge, Baseline baseline, Experiment experiment, Lease lease) {
         this.bed = bed;
@@ -66,91 +72,160 @@ final class PhaseRunner {
         return file.canRestart(service) && !(service.isStateless() && baseline.isUniform(false));
     }
 
-    int getMinPassCount() {
-        return stallFilter.getMinPassCount();
+    /** Adds rounds of runs to {@code tally} until it has a decision. */
+    Decision runUntilDecided(Tally tally)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Decision decision = tally.getDecision();
+        for (; decision == null; decision = tally.getDecision()) {
+            runRound(tally);
+            tally.endRound();
+        }
+        return decision;
     }
 
-    /** Adds one run of each phase. With {@code restartsAll}, each follows a restart of the whole system. */
-    void runRound(Tally tally, boolean restartsAll)
+    /** Adds one round to an experiment that has passed, and returns the number of further passes. */
+    int repeatPass() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        return confirmPass(new Tally(bed, knowledge, baseline, experiment, 1, 0));
+    }
+
+    /** Decides an experiment anew that has passed, and has now failed in {@code run} on new processes. */
+    void verifyFailedPass(int phase, Observation run)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        int phaseCount = 1 + baseline.predecessors().size();
-        if (restartsAll) {
-            for (int phase = 0; phase < phaseCount; phase++) {
-                tally.addRun(phase, runAfterRestart(phase));
-            }
-            return;
+        Tally tally =
+                new Tally(bed, knowledge, baseline, experiment, 1, bed.failures.countUnexplainedFailures(experiment));
+        tally.addRun(phase, run, true);
+        confirmPass(tally);
+    }
+
+    private int confirmPass(Tally tally)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (!runUntilDecided(tally).isPass()) {
+            bed.invalidateByFailure(experiment);
+            bed.checkVersion(knowledge);
         }
-        if (baseline.isUniform(true) && bed.file.isStateless()) {
-            tally.addRun(0, runVerified(0, Set.of()));
+        return tally.listSamples().size();
+    }
+
+    /** Adds one run of each phase, unless {@code tally} decides first. */
+    private void runRound(Tally tally)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        int phaseCount = baseline.isUniform(true) && bed.file.isStateless()
+                ? 1
+                : 1 + baseline.predecessors().size();
+        boolean restartsAll = tally.findUnfiredFault() != null && !baseline.isRandom();
+        Set<String> firstInstances =
+                new HashSet<>(restartsAll || bed.file.hasUnkeyedCheck() ? suspectInstances : findNewlyDelayedCallers());
+        if (!firstInstances.isEmpty() || unverifiedFailure != null) {
+            for (int phase = 0; phase < phaseCount; phase++) {
+                addVerifiedRun(tally, phase, phase == 0 || restartsAll ? firstInstances : Set.of());
+            }
             return;
         }
         // The later phases run first, on used processes, and show which of them the first phase must restart.
-        List<Observation> laterRuns = new ArrayList<>();
-        Set<String> unknownInstances = new HashSet<>();
-        for (int phase = 1; phase < phaseCount; phase++) {
-            laterRuns.add(runFrom(phase, Set.of(), false, new HashSet<>()));
-            unknownInstances.addAll(findUnknownInstances(0, laterRuns.get(phase - 1)));
+        List<PhaseRun> unverifiedRuns = new ArrayList<>();
+        for (int phase = 1; phase < phaseCount && tally.getDecision() == null; phase++) {
+            PhaseRun run = addRun(tally, phase, Set.of());
+            firstInstances.addAll(findUnknownInstances(new PhaseRun(0, run.run(), Set.of())));
+            if (!findUnknownInstances(run).isEmpty()) {
+                unverifiedRuns.add(run);
+            }
         }
-        tally.addRun(0, bed.file.hasUnkeyedCheck() ? runAfterRestart(0) : runVerified(0, unknownInstances));
-        for (int phase = 1; phase < phaseCount; phase++) {
-            Observation run = laterRuns.get(phase - 1);
-            Set<String> instances = findUnknownInstances(phase, run);
-            tally.addRun(phase, instances.isEmpty() ? run : runVerified(phase, instances));
+        addVerifiedRun(tally, 0, firstInstances);
+        for (PhaseRun run : unverifiedRuns) {
+            Set<String> instances = findUnknownInstances(run);
+            if (instances.isEmpty() && tally.getDecision() == null) {
+                tally.addRun(run.phase(), run.run(), true);
+            } else {
+                addVerifiedRun(tally, run.phase(), instances);
+            }
         }
     }
 
-    Observation runAfterRestart(int phase)
-            throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        return runFrom(phase, Set.of(), true, new HashSet<>());
+    /**
+     * Returns the instances that wait for a call which no fault has delayed before. Their behaviour will be new, so a run on used
+     * processes would spend their timeout in vain.
+     */
+    private Set<String> findNewlyDelayedCallers() {
+        Observation faultFree = baseline.getFirstRun();
+        Set<String> services = experiment.faults().faults().stream()
+                .filter(fault ->
+                        DROP_KINDS.contains(fault.kind()) && knowledge.delayedLocations.add(fault.getLocation()))
+                .map(fault -> faultFree.findCallerService(fault.getLocation()))
+                .collect(Collectors.toSet());
+        boolean isCallerUnknown = services.contains(faultFree.entry().getService()) && hasUnknownCallers(faultFree);
+        return suspectInstances.stream()
+                .filter(instance -> isCallerUnknown || services.contains(Call.getService(instance)))
+                .collect(Collectors.toSet());
     }
 
-    /** As {@link #runAfterRestart}, but without the restart if no instance may hold state. */
-    Observation runWithoutState(int phase)
-            throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        return runFrom(phase, Set.of(), !suspectInstances.isEmpty(), new HashSet<>());
-    }
-
-    /** Runs the experiment on the processes as they are, or returns false if they are far from the state of {@code phase}. */
-    boolean runWithoutRestart(int phase)
-            throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        if (findStateDifference(Math.max(1, phase), true) != null) {
-            return false;
-        }
-        bed.executeRun(lease, experiment);
-        return true;
-    }
-
-    /** Returns the result of {@link RunExecutor#watchRun} in {@code phase}. */
-    @Nullable
-    LateCall watchRun(int phase, boolean restartsAll, Duration idleTime, Function<Run, @Nullable LateCall> selector)
-            throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        boolean restarts = restartsAll || (phase == 0 && !baseline.isUniform(false));
-        enterPhase(restarts ? phase : Math.max(1, phase), Set.of(), restarts);
-        return bed.executor.watchRun(lease.copy(), experiment, idleTime, selector);
-    }
-
-    private Observation runVerified(int phase, Set<String> firstInstances)
-            throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        Set<String> instances = new HashSet<>(firstInstances);
-        while (true) {
-            Set<String> restarted = new HashSet<>();
-            Observation run = runFrom(phase, instances, false, restarted);
-            Set<String> unknownInstances = findUnknownInstances(phase, run);
-            if (restarted.containsAll(unknownInstances)) {
+    /** Returns one run that gets no repeats, apart from one if a delay may have caused its failure. */
+    Observation runOnce() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        for (int runCount = 1; ; runCount++) {
+            if (baseline.isUniform(true) && bed.file.isStateless()) {
+                restartInstances(Set.of(), false);
+            } else if (baseline.isUniform(false) || experiment.faults().hashCode() % 2 == 0) {
+                enterPhase(1, Set.of(), false);
+            } else {
+                enterPhase(0, Set.of(), true);
+            }
+            Observation run = bed.executor.executeRun(lease, experiment, true);
+            bed.pool.checkOpen();
+            if (runCount > 1
+                    || run.failure() == null
+                    || run.hasTimedOut()
+                    || new RunClassifier(Set.of()).classifyRun(0, run, true).isCounted()) {
                 return run;
             }
-            instances.addAll(unknownInstances);
         }
     }
 
-    /** Returns a run without a timeout that a repetition removes, and adds the instances that were new in it. */
-    private Observation runFrom(int phase, Set<String> instances, boolean restartsAll, Set<String> restarted)
+    /** Brings the system into the state of {@code phase}, with a whole restart if any instance may hold state. */
+    void enterPhaseWithoutState(int phase)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        List<String> slowPaths = new ArrayList<>();
+        enterPhase(phase, Set.of(), !suspectInstances.isEmpty());
+    }
 
+    Observation runWithoutState(int phase)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        enterPhaseWithoutState(phase);
+        return bed.executeRun(lease, experiment);
+    }
+
+    /** Runs the experiment on the processes as they are, or returns null if they are far from the state of {@code phase}. */
+    @Nullable
+    Observation runWithoutRestart(int phase)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if ((phase == 0 && !baseline.isUniform(false)) || findStateDifference(Math.max(1, phase), true) != null) {
+            return null;
+        }
+        Observation run = bed.executeRun(lease, experiment);
+        if (run.failure() != null) {
+            bed.failures.addFailure(experiment, run.failure(), "other runs had shared its copy");
+        }
+        return run;
+    }
+
+    /** Restarts {@code firstInstances}, and adds runs to {@code tally} until one needs no further restart. */
+    void addVerifiedRun(Tally tally, int phase, Set<String> firstInstances)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Set<String> instances = new HashSet<>(firstInstances);
+        if (unverifiedFailure != null) {
+            instances.addAll(findUnknownInstances(unverifiedFailure));
+        }
+        boolean isVerified = false;
+        while (!isVerified && tally.getDecision() == null) {
+            Set<String> unknownInstances = findUnknownInstances(addRun(tally, phase, instances));
+            instances.addAll(unknownInstances);
+            isVerified = unknownInstances.isEmpty();
+        }
+    }
+
+    /** Adds runs to {@code tally} until one is not void by a delay, and returns the last. */
+    private PhaseRun addRun(Tally tally, int phase, Set<String> instances)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
         while (true) {
-            restarted.clear();
-            restarted.addAll(enterPhase(phase, instances, restartsAll));
+            Set<String> restarted =
+                    enterPhase(phase, instances, !instances.isEmpty() && instances.containsAll(suspectInstances));
             Observation run = bed.executeRun(lease, experiment);
             bed.names.separateRacingCalls(run.entry(), run.hasStall());
             if (previousRun != null) {
@@ -158,17 +233,20 @@ final class PhaseRunner {
             }
             previousRun = run;
             bed.checkVersion(knowledge);
-            if (!stallFilter.acceptRun(run)) {
-                continue;
+            knowledge.addBehaviours(phase == 0, bed.behaviours.digestBehaviours(run), restarted);
+            if (run.failure() != null && restarted.containsAll(suspectInstances)) {
+                knowledge.verifiedCheckFailures.add(createFailureKey(run.failure()));
             }
-            // A timeout that comes every time is the system's own. One that fails the run must come once more.
-            boolean isRepeated = slowPaths.size() >= (run.failure() == null ? 1 : 2)
-                    && slowPaths.stream().allMatch(path -> path.equals(run.slowPath()));
-            if (run.slowPath() == null || isRepeated || slowPaths.size() + 1 == MAX_SLOW_RUN_COUNT) {
-                knowledge.addBehaviours(phase == 0, bed.behaviours.digestBehaviours(run), restarted);
-                return run;
+            PhaseRun result = new PhaseRun(phase, run, restarted);
+            VoidCause cause = tally.addRun(
+                            phase, run, findUnknownInstances(result).isEmpty())
+                    .voidCause();
+            if (cause == VoidCause.USED_PROCESS && run.failure() != null) {
+                unverifiedFailure = result;
             }
-            slowPaths.add(run.slowPath());
+            if (cause == null || !cause.isDelay() || tally.getDecision() != null) {
+                return result;
+            }
         }
     }
 
@@ -254,29 +332,55 @@ final class PhaseRunner {
             if (matches) {
                 return null;
             }
+            if (run.failure() != null && !run.hasDelaySymptom()) {
+                bed.notices.add(
+                        "some requests without faults failed after earlier runs with faults, which is no finding, since each run is"
+                                + " judged as if the system had just started. To test whether a fault breaks later requests, give 'request' a second step");
+            }
             difference = expected.describeDifference(run);
         }
         return difference;
     }
 
-    /** Returns the suspect instances whose behaviour in {@code run} no newly started instance has shown. */
-    private Set<String> findUnknownInstances(int phase, Observation run) {
+    /** Returns the instances that must restart before {@code result} counts: no newly started one has shown what they did. */
+    private Set<String> findUnknownInstances(PhaseRun result) {
+        Observation run = result.run();
+        Failure failure = run.failure();
         Set<String> instances = new HashSet<>();
-        for (Map.Entry<String, UUID> entry :
-                bed.behaviours.digestBehaviours(run).entrySet()) {
-            if (!knowledge.hasBehaviour(phase == 0, entry.getValue())) {
-                instances.add(entry.getKey());
+        bed.behaviours.digestBehaviours(run).forEach((instance, behaviour) -> {
+            if (!knowledge.hasBehaviour(result.phase() == 0, behaviour)) {
+                instances.add(instance);
             }
+        });
+        // A check may read what an earlier run has left in any service.
+        boolean hasNewCheckFailure = failure != null
+                && Results.CHECK_FAILED.equals(failure.result())
+                && !failure.isFinal()
+                && !knowledge.verifiedCheckFailures.contains(createFailureKey(failure));
+        if (hasNewCheckFailure
+                || (hasUnknownCallers(run) && instances.contains(run.entry().instance()))) {
+            instances.addAll(suspectInstances);
         }
-        // Calls whose parent is unknown count as the entry service's, but any service may have made them.
-        boolean hasUnknownCallers = bed.file.steps().stream()
+        instances.retainAll(suspectInstances);
+        // An exit may be the late work of an earlier run, also in a service without state.
+        if (failure != null && Results.PROCESS_EXITED.equals(failure.result())) {
+            lease.copy().listRestartableInstances().forEach(instance -> instances.add(instance.name()));
+        }
+        instances.removeAll(result.restarted());
+        return instances;
+    }
+
+    /** Calls whose parent is unknown count as the entry service's, but any service may have made them. */
+    private boolean hasUnknownCallers(Observation run) {
+        return bed.file.steps().stream()
                         .anyMatch(step -> !step.service().equals(run.entry().getService()))
                 || run.entry().children().stream()
                         .anyMatch(call -> !run.entry().instance().equals(call.callerInstance()));
-        if (hasUnknownCallers && instances.contains(run.entry().instance())) {
-            return suspectInstances;
-        }
-        instances.retainAll(suspectInstances);
-        return instances;
+    }
+
+    private List<Object> createFailureKey(Failure failure) {
+        return List.of(
+                failure,
+                experiment.faults().faults().stream().map(Fault::getRealService).collect(Collectors.toSet()));
     }
 }

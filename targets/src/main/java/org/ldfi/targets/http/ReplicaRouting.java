@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
+import org.ldfi.targets.http.RunClassifier.Sample;
 
 /**
  * How callers choose among the replicas of each service. The {@link Baseline} shows that for the services that it calls.
@@ -26,11 +27,11 @@ final class ReplicaRouting {
     private final Map<String, Boolean> isRandomByFallbackService = new ConcurrentHashMap<>();
 
     /** Learns the routing to the fallback services from the runs of one experiment. */
-    void learnRouting(ServicesFile file, Baseline baseline, Tally tally) {
+    void learnRouting(ServicesFile file, Baseline baseline, List<Sample> samples) {
         Map<List<Object>, String> instancesByAttempt = new HashMap<>();
         Map<String, Integer> runCountsByService = new HashMap<>();
-        for (Tally.Sample sample : tally.listSamples()) {
-            Observation run = sample.observation();
+        for (Sample sample : samples) {
+            Observation run = sample.run();
             for (Call call : streamFallbackCalls(file, baseline, run).toList()) {
                 String earlier = instancesByAttempt.put(List.of(sample.phase(), call.path()), call.instance());
                 if (earlier != null && !earlier.equals(call.instance())) {
@@ -64,9 +65,8 @@ final class ReplicaRouting {
     }
 
     /** Returns how many runs must pass so that they meet every crashed replica, and show the routing to fallback services. */
-    int countRequiredPasses(ServicesFile file, Baseline baseline, List<Observation> runs) {
-        Map<String, Long> crashCountsByService = streamCrashedServices(
-                        runs.get(0).faults())
+    int countRequiredPasses(ServicesFile file, Baseline baseline, FaultSet faults, List<Observation> runs) {
+        Map<String, Long> crashCountsByService = streamCrashedServices(faults)
                 .filter(service -> mayBeRandom(file, baseline, service))
                 .collect(Collectors.groupingBy(service -> service, Collectors.counting()));
         double choiceCount = 1;

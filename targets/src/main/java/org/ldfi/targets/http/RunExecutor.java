@@ -4,18 +4,23 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.Function;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Results;
+import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.Recheck.LateFailure;
 import org.ldfi.targets.http.StepClient.Response;
 import org.ldfi.targets.http.proxy.CallRecord;
 import org.ldfi.targets.http.proxy.LateCall;
@@ -28,7 +33,12 @@ import tools.jackson.core.JsonPointer;
 /** Performs one run: it resets the system, sends the request, waits for all work to end and checks the outcome. */
 final class RunExecutor {
     private static final int MAX_LISTED_CALL_COUNT = 5;
-    private static final long POLL_INTERVAL_MS = 20;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** A caller that closes a dropped call at all does so at once after its timeout. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
+
+    private static final Pattern ATTEMPT_NUMBER = Pattern.compile("@[0-9]+");
 
     private final ServicesFile file;
     private final HttpClient client;
@@ -38,6 +48,9 @@ final class RunExecutor {
     private final CallNames names;
     private final Set<String> unnumberedCommands = new ConcurrentSkipListSet<>();
     private final Set<String> httpServices = ConcurrentHashMap.newKeySet();
+    /** The calls, without attempt numbers, whose callers have left a dropped attempt open for a whole window. */
+    private final Set<String> unclosedCalls = ConcurrentHashMap.newKeySet();
+
     /** The last response to each request without faults. */
     private final Map<Experiment, Response> faultFreeResponses = new ConcurrentHashMap<>();
 
@@ -50,9 +63,23 @@ final class RunExecutor {
     }
 
     /** What the check command needs to run again. */
-    record PassedCheck(SystemCopy copy, Experiment experiment, String runId, Response response, long endNanos) {}
+    record PassedCheck(
+            SystemCopy copy, Experiment experiment, String runId, Response response, boolean isFirstRequest) {}
 
-    private record Exchange(
+    /**
+     * What followed a run while its faults lasted.
+     *
+     * @param lateEvent the first call, or the exit of a process
+     * @param exit set if {@code lateEvent} is an exit
+     */
+    record HeldRun(@Nullable LateCall lateEvent, @Nullable Failure exit, List<String> untracedCalls) {}
+
+    /** Waits for some time, which may be negative. */
+    interface Sleeper {
+        void sleep(Duration time) throws TargetException, InterruptedException;
+    }
+
+    private record Transcript(
             List<Response> responses,
             @Nullable Failure failure,
             RunRecord record,
@@ -73,8 +100,9 @@ final class RunExecutor {
         this.check = new OutcomeCheck(file.expectation(), file.steps().get(0).timeout());
     }
 
-    Observation executeRun(Lease lease, Experiment experiment)
-            throws DisturbedRunException, IOException, InterruptedException {
+    /** With {@code isExploratory}, no answer relies on the run having no late work. */
+    Observation executeRun(Lease lease, Experiment experiment, boolean isExploratory)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
         SystemCopy copy = lease.copy();
         if (!copy.isHealthy()
                 || (!lease.isExclusive() && copy.getRegistry().requiresExclusiveRun(experiment.faults()))) {
@@ -82,49 +110,53 @@ final class RunExecutor {
         }
         boolean isFirstRequest = copy.beginRun();
         try {
-            copy.getProcesses().runCommand("reset", file.commands().reset());
-            Run run = copy.getRegistry().beginRun(new RunPlan(experiment.faults(), lease.isExclusive()));
-            return completeRun(lease, experiment, run, true, isFirstRequest);
+            Run run = beginRun(lease, experiment);
+            Transcript transcript;
+            Observation observation;
+            try {
+                if (isExploratory) {
+                    settleTimes.ignoreRun(run.getId());
+                }
+                transcript = sendSteps(copy, experiment, run);
+                // A client that resends its commands after the recovery of a TCP service would race with the check.
+                copy.getRegistry().removeRunWithoutTcpRecovery(run);
+                if (checkUsesTcpProxy) {
+                    copy.getRegistry().restoreTcpServices(run);
+                }
+                observation = judgeTranscript(lease, experiment, run, transcript, isFirstRequest);
+            } finally {
+                copy.getRegistry().removeRun(run);
+            }
+            PassedCheck passed =
+                    new PassedCheck(copy, experiment, run.getId(), transcript.getLastResponse(), isFirstRequest);
+            List<PassedCheck> checks = observation.failure() == null ? List.of(passed) : List.of();
+            LateFailure late = new Recheck(
+                            this,
+                            checks,
+                            settleTimes.getWaits(experiment.faults()).recheckTime())
+                    .awaitFailure(time -> TimeUnit.NANOSECONDS.sleep(time.toNanos()));
+            copy.setPassedCheck(observation.failure() == null && late == null ? passed : null);
+            return late == null ? observation : observation.withFailure(late.failure());
         } finally {
             copy.endRun();
         }
     }
 
-    /** Sends the request of {@code run}, which has begun, and ends it. {@code checksState} runs the check command. */
-    Observation completeRun(Lease lease, Experiment experiment, Run run, boolean checksState, boolean isFirstRequest)
-            throws DisturbedRunException, IOException, InterruptedException {
-        SystemCopy copy = lease.copy();
-        try {
-            Exchange exchange = sendSteps(copy, experiment, run);
-            // A client that resends its commands after the recovery of a TCP service would race with the check.
-            copy.getRegistry().removeRunWithoutTcpRecovery(run);
-            if (checkUsesTcpProxy) {
-                copy.getRegistry().restoreTcpServices(run);
-            }
-            return judgeExchange(lease, experiment, run, exchange, checksState, isFirstRequest);
-        } finally {
-            copy.getRegistry().removeRun(run);
-        }
+    private Run beginRun(Lease lease, Experiment experiment) throws IOException, InterruptedException {
+        lease.copy().getProcesses().runCommand("reset", file.commands().reset());
+        return lease.copy().getRegistry().beginRun(new RunPlan(experiment.faults(), lease.isExclusive()));
     }
 
-    /**
-     * Performs a run that keeps its faults for {@code idleTime} after its end, and has no check. Returns the exit of a
-     * process in that time, or else the call that {@code selector} takes from the run.
-     */
-    @Nullable
-    LateCall watchRun(
-            SystemCopy copy, Experiment experiment, Duration idleTime, Function<Run, @Nullable LateCall> selector)
-            throws IOException, InterruptedException {
+    /** Performs a run without a check, and keeps its faults until the window for late work has passed or has shown some. */
+    HeldRun holdFaults(Lease lease, Experiment experiment, Sleeper sleeper)
+            throws TargetException, IOException, InterruptedException {
+        SystemCopy copy = lease.copy();
         copy.beginRun();
         try {
-            copy.getProcesses().runCommand("reset", file.commands().reset());
-            Run run = copy.getRegistry().beginRun(new RunPlan(experiment.faults(), true));
+            Run run = beginRun(lease, experiment);
             try {
-                if (sendSteps(copy, experiment, run).failure() != null) {
-                    return null;
-                }
-                LateCall exit = awaitExit(copy, experiment, run, idleTime);
-                return exit == null ? selector.apply(run) : exit;
+                return awaitLateEvent(
+                        copy, experiment, run, sendSteps(copy, experiment, run).record(), sleeper);
             } finally {
                 copy.getRegistry().removeRun(run);
             }
@@ -133,66 +165,88 @@ final class RunExecutor {
         }
     }
 
-    private static @Nullable LateCall awaitExit(SystemCopy copy, Experiment experiment, Run run, Duration idleTime)
-            throws IOException, InterruptedException {
-        for (long endNanos = System.nanoTime() + idleTime.toNanos(); endNanos - System.nanoTime() > 0; ) {
-            if (copy.getProcesses().findProcessFailure() != null) {
+    private HeldRun awaitLateEvent(SystemCopy copy, Experiment experiment, Run run, RunRecord judged, Sleeper sleeper)
+            throws TargetException, IOException, InterruptedException {
+        Set<String> judgedPaths =
+                streamCalls(judged.getCalls()).map(CallRecord::path).collect(Collectors.toSet());
+        long idleStartNanos = System.nanoTime() - run.getIdleTime().toNanos();
+        while (true) {
+            sleeper.sleep(POLL_INTERVAL);
+            Duration delay = Collections.min(
+                    List.of(file.timing().lateWindow(), Duration.ofNanos(System.nanoTime() - idleStartNanos)));
+            RunRecord record = run.getRecord();
+            List<String> untracedCalls = List.copyOf(record.getUntracedCalls());
+            String processFailure = copy.getProcesses().findProcessFailure();
+            if (processFailure != null) {
                 copy.markUnhealthy();
-                return new LateCall(
-                        run.getId(), experiment.faults(), "the exit of a process", "", run.getIdleTime(), true);
+                return new HeldRun(
+                        new LateCall(run.getId(), experiment.faults(), "the exit of a process", "", delay, true),
+                        describeExit(processFailure),
+                        untracedCalls);
             }
-            Thread.sleep(POLL_INTERVAL_MS);
+            LateCall event = streamCalls(record.getCalls())
+                    .filter(call -> !judgedPaths.contains(call.path()) && !names.isBackgroundCommand(call.callName()))
+                    .map(call -> new LateCall(
+                            run.getId(), experiment.faults(), call.callName(), call.instance(), delay, true))
+                    .findFirst()
+                    .orElse(null);
+            if (event != null || delay.equals(file.timing().lateWindow())) {
+                return new HeldRun(event, null, untracedCalls);
+            }
         }
-        return null;
     }
 
-    private Observation judgeExchange(
-            Lease lease, Experiment experiment, Run run, Exchange exchange, boolean checksState, boolean isFirstRequest)
+    private static Stream<CallRecord> streamCalls(List<CallRecord> calls) {
+        return calls.stream().flatMap(call -> Stream.concat(Stream.of(call), streamCalls(call.children())));
+    }
+
+    private static Failure describeExit(String processFailure) {
+        return new Failure(
+                Results.PROCESS_EXITED, processFailure.lines().findFirst().orElseThrow(), "correct that service");
+    }
+
+    private Observation judgeTranscript(
+            Lease lease, Experiment experiment, Run run, Transcript transcript, boolean isFirstRequest)
             throws DisturbedRunException, IOException, InterruptedException {
         SystemCopy copy = lease.copy();
-        long endNanos = System.nanoTime();
-        copy.getTimes().addRun(exchange.durationNanos());
-        checkProtocols(copy, exchange.record());
-        RunRecord record = exchange.record();
+        long endNanos = System.nanoTime() - run.getIdleTime().toNanos();
+        copy.getTimes().addRun(transcript.durationNanos());
+        checkProtocols(copy, transcript.record());
+        RunRecord record = transcript.record();
         record.checkLimits();
         // After a stall, the proxy reads at once the commands that were sent one after another.
-        if (!exchange.hasStall()) {
+        if (!transcript.hasStall()) {
             record.getOverlapsByCommand()
                     .forEach((name, hasOverlap) -> names.recordOverlap(name, hasOverlap, isFirstRequest));
         }
         unnumberedCommands.addAll(record.getUnnumberedCommands());
-        Failure failure = findFailure(lease, exchange);
-        if (failure == null && checksState) {
-            failure = runCheck(copy, experiment, run.getId(), exchange.getLastResponse(), isFirstRequest);
+        Failure failure = findFailure(lease, transcript);
+        if (failure == null || failure.equals(transcript.failure())) {
+            // Accepting a failed response must not also accept the state that it leaves.
+            Failure checkFailure =
+                    runCheck(copy, experiment, run.getId(), transcript.getLastResponse(), isFirstRequest);
+            failure = failure == null ? checkFailure : failure.withCheck(checkFailure);
         }
-        copy.setPassedCheck(
-                failure == null
-                        ? new PassedCheck(
-                                copy,
-                                experiment,
-                                run.getId(),
-                                exchange.getLastResponse(),
-                                System.nanoTime() - run.getIdleTime().toNanos())
-                        : null);
         return new Observation(
-                createEntryCall(exchange),
+                createEntryCall(transcript),
+                EvidenceBuilder.describeSteps(transcript.record().getClientCalls(), transcript.responses()),
                 failure,
                 experiment.faults(),
                 record.getFiredFaults(),
                 record.getUnexplainedTimeoutPath(),
-                exchange.hasStall(),
+                transcript.hasStall(),
                 untraced.removeBackgroundCalls(record.getUntracedCalls()),
                 copy.getLifetimes(),
                 endNanos);
     }
 
-    /** Runs the check command of an earlier run again, and returns whether it reports a violation. */
-    boolean failsNow(PassedCheck passed) throws IOException, InterruptedException {
+    /** Runs the check command of an earlier run again. */
+    @Nullable
+    Failure repeatCheck(PassedCheck passed) throws IOException, InterruptedException {
         passed.copy().beginRun();
         try {
-            Failure failure = check.runCommand(
-                    passed.copy().getProcesses(), passed.experiment(), passed.runId(), passed.response());
-            return failure != null && failure.result() != null;
+            return runCheck(
+                    passed.copy(), passed.experiment(), passed.runId(), passed.response(), passed.isFirstRequest());
         } finally {
             passed.copy().endRun();
         }
@@ -205,8 +259,8 @@ final class RunExecutor {
 
     /** Another process may connect to a proxy by mistake, so a service that has spoken plain HTTP has no such problem. */
     private void checkProtocols(SystemCopy copy, RunRecord record) throws IOException {
-        addHttpServices(record.getClientCalls());
-        addHttpServices(record.getCalls());
+        Stream.concat(record.getClientCalls().stream(), streamCalls(record.getCalls()))
+                .forEach(call -> httpServices.add(Call.getService(call.instance())));
         List<ProxyProblem> problems = new ArrayList<>(copy.getRegistry().getProblems());
         problems.addAll(copy.getRegistry().getAbortedHandshakes().endRun());
         for (ProxyProblem problem : problems) {
@@ -217,14 +271,7 @@ final class RunExecutor {
         }
     }
 
-    private void addHttpServices(List<CallRecord> calls) {
-        for (CallRecord call : calls) {
-            httpServices.add(Call.getService(call.instance()));
-            addHttpServices(call.children());
-        }
-    }
-
-    private Exchange sendSteps(SystemCopy copy, Experiment experiment, Run run)
+    private Transcript sendSteps(SystemCopy copy, Experiment experiment, Run run)
             throws IOException, InterruptedException {
         StepClient stepClient = new StepClient(client, experiment, run.getId());
         List<Response> responses = new ArrayList<>();
@@ -239,7 +286,7 @@ final class RunExecutor {
             // The entry service may close a connection whose request comes late.
             hasClientStall |= run.endStep() && response.isConnectionClosed();
             timeout = timeout.plus(step.timeout());
-            failure = check.checkStatus(response);
+            failure = check.checkStatus(response, experiment.faults().size() > 0);
             // After an accepted error, such as 503, a client has nothing to go on with.
             if (failure != null || response.status() >= 400) {
                 break;
@@ -257,15 +304,15 @@ final class RunExecutor {
                 ? null
                 : failure.withStep(responses.size(), file.steps().size());
         long durationNanos = System.nanoTime() - startNanos;
-        // A failed response is final, so its run does not wait for late work.
-        Duration settleTime = failure == null
-                ? settleTimes.getSettleTime(experiment.faults())
+        // A failed response is final, so its run waits for late work only if the check may see it.
+        Duration settleTime = failure == null || file.expectation().command() != null
+                ? settleTimes.getWaits(experiment.faults()).settleTime()
                 : file.timing().settleTime();
-        run.awaitIdle(settleTime, timeout.minusNanos(durationNanos).plus(settleTime.multipliedBy(4)));
+        awaitWork(run, settleTime, timeout.minusNanos(durationNanos).plus(settleTime.multipliedBy(4)), failure == null);
         if (failure != null) {
             settleTimes.ignoreRun(run.getId());
         }
-        return new Exchange(
+        return new Transcript(
                 responses,
                 failure,
                 run.getRecord(),
@@ -273,10 +320,44 @@ final class RunExecutor {
                 hasClientStall || copy.getProxies().hasDelayedEvent(run));
     }
 
-    private @Nullable Failure findFailure(Lease lease, Exchange exchange)
+    /**
+     * Waits until {@code run} has been idle for {@code settleTime}. Some callers give up on a dropped call without closing it, as
+     * clients with one shared connection do. Others are still waiting, and will retry. Only a wait for the whole window tells
+     * them apart, so each call gets that wait once.
+     */
+    private void awaitWork(Run run, Duration settleTime, Duration timeout, boolean hasPassed)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (!run.awaitIdle(settleTime, CLOSE_TIMEOUT)) {
+            RunRecord record = run.getRecord();
+            List<String> waitingCalls = record.getWaitingPaths().stream()
+                    .map(path -> ATTEMPT_NUMBER.matcher(path).replaceAll(""))
+                    .toList();
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            boolean awaitsOnlyCallers = record.getUnfinishedPath() == null
+                    && !waitingCalls.isEmpty()
+                    && run.getIdleTime().compareTo(settleTime) >= 0;
+            if (awaitsOnlyCallers
+                    && (unclosedCalls.containsAll(waitingCalls)
+                            || (!hasPassed && file.expectation().command() == null))) {
+                return;
+            }
+            boolean awaitsWindow = hasPassed
+                    && !waitingCalls.isEmpty()
+                    && elapsed.compareTo(file.timing().lateWindow()) < 0;
+            if (elapsed.compareTo(timeout) >= 0 && !awaitsWindow) {
+                if (awaitsOnlyCallers && run.getIdleTime().compareTo(elapsed) >= 0 && hasPassed) {
+                    unclosedCalls.addAll(waitingCalls);
+                }
+                return;
+            }
+        }
+    }
+
+    private @Nullable Failure findFailure(Lease lease, Transcript transcript)
             throws DisturbedRunException, IOException, InterruptedException {
         SystemCopy copy = lease.copy();
-        RunRecord record = exchange.record();
+        RunRecord record = transcript.record();
         String processFailure = copy.getProcesses().findProcessFailure();
         if (processFailure == null && record.getUnreachableInstance() != null) {
             processFailure = record.getUnreachableInstance() + " refused the proxy's connection";
@@ -290,16 +371,15 @@ final class RunExecutor {
             throw new DisturbedRunException();
         }
         if (processFailure != null) {
-            return new Failure(
-                    Results.PROCESS_EXITED, processFailure.lines().findFirst().orElseThrow(), "correct that service");
+            return describeExit(processFailure);
         }
         List<String> unclassifiedCalls = untraced.findUnclassifiedCalls(untracedCalls, UntracedCalls.SHORT_WATCH_TIME);
         if (!unclassifiedCalls.isEmpty()) {
             untraced.classifyCalls(copy, unclassifiedCalls, UntracedCalls.SHORT_WATCH_TIME);
             throw new DisturbedRunException();
         }
-        if (exchange.failure() != null) {
-            return exchange.failure();
+        if (transcript.failure() != null) {
+            return transcript.failure();
         }
         if (!untracedCalls.isEmpty()) {
             return new Failure(
@@ -348,11 +428,11 @@ final class RunExecutor {
                 : null;
     }
 
-    private Call createEntryCall(Exchange exchange) {
-        String statuses = exchange.responses().stream()
+    private Call createEntryCall(Transcript transcript) {
+        String statuses = transcript.responses().stream()
                 .map(response -> Integer.toString(response.status()))
                 .collect(Collectors.joining(" "));
-        String bodies = exchange.responses().stream()
+        String bodies = transcript.responses().stream()
                 .map(response -> MessageMasks.maskBody(response.body()))
                 .collect(Collectors.joining("\n"));
         return new Call(
@@ -363,11 +443,11 @@ final class RunExecutor {
                 statuses,
                 statuses,
                 0,
-                exchange.durationNanos(),
-                exchange.durationNanos(),
+                transcript.durationNanos(),
+                transcript.durationNanos(),
                 "",
                 bodies,
                 0,
-                exchange.record().getCalls().stream().map(Call::of).toList());
+                transcript.record().getCalls().stream().map(Call::of).toList());
     }
 }

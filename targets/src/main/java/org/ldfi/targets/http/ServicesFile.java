@@ -108,11 +108,17 @@ public record ServicesFile(
     /** Where the proxy and the instance listen. Port 0 stands for a free port. */
     record Addresses(InetSocketAddress listen, InetSocketAddress upstream) {}
 
-    /** The check for success. An empty {@code statuses} accepts 200 to 299. */
+    /**
+     * The check for success.
+     *
+     * @param statuses if empty, 200 to 299 are accepted
+     * @param mayFail whether any error status is accepted under faults, so that only {@code command} decides
+     */
     record Expectation(
             Set<Integer> statuses,
             @Nullable String bodyText,
-            @Nullable ShellCommand command) {}
+            @Nullable ShellCommand command,
+            boolean mayFail) {}
 
     Service getService(String name) {
         return services.stream()

@@ -81,7 +81,8 @@ public final class ServicesReader {
                 readCommand(root, "build_id"),
                 steps,
                 root.readOrDefault("requests", RequestsFile::readRequests, List.of(Request.EMPTY)),
-                root.readOrDefault("expect", this::readExpectation, new ServicesFile.Expectation(Set.of(), null, null)),
+                root.readOrDefault(
+                        "expect", this::readExpectation, new ServicesFile.Expectation(Set.of(), null, null, false)),
                 concurrency,
                 root.readOptional("copies", node -> node.asInteger(1, CopyPool.MAX_COPY_COUNT)),
                 root.readInteger("repeats", 1, 100, 2),
@@ -228,13 +229,19 @@ public final class ServicesReader {
     }
 
     private ServicesFile.Expectation readExpectation(YamlNode node) {
-        node.checkKeys("status", "body_contains", "command");
+        node.checkKeys("status", "body_contains", "command", "may_fail");
+        ShellCommand command = readCommand(node, "command");
+        boolean mayFail = node.readOrDefault("may_fail", YamlNode::asBoolean, false);
+        if (mayFail && command == null) {
+            throw node.createError("'may_fail' needs a 'command' that checks the state after a failed request");
+        }
         List<YamlNode> statuses = node.readOrDefault(
                 "status", status -> status.items() == null ? List.of(status) : status.asList(), List.of());
         return new ServicesFile.Expectation(
                 statuses.stream().map(status -> status.asInteger(200, 599)).collect(Collectors.toSet()),
                 node.readOptional("body_contains", YamlNode::asString),
-                readCommand(node, "command"));
+                command,
+                mayFail);
     }
 
     private static List<String> readGlobs(YamlNode node, String key) {

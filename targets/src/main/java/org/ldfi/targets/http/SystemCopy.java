@@ -126,14 +126,10 @@ final class SystemCopy implements AutoCloseable {
         return isHealthy;
     }
 
-    void markUsed() {
-        isUnused = false;
-    }
-
     /** Records the start of a run, and returns whether it is the first since the whole system started. */
     boolean beginRun() {
         boolean isFirst = isUnused;
-        markUsed();
+        isUnused = false;
         idleWatch.beginActivity();
         return isFirst;
     }
@@ -152,12 +148,13 @@ final class SystemCopy implements AutoCloseable {
         return Map.copyOf(lifetimesByInstance);
     }
 
-    /** Returns how long a restart would have to wait for late work. */
-    long getProtectionNanos() {
-        return lifetimesByInstance.values().stream()
-                .mapToLong(ProcessLifetime::getProtectionNanos)
-                .max()
-                .orElse(0);
+    /** Returns whether a process of this copy has exited since its latest run, and then requests a restart. */
+    boolean pollExit() throws IOException {
+        boolean hasExited = isHealthy && processes.findProcessFailure() != null;
+        if (hasExited) {
+            markUnhealthy();
+        }
+        return hasExited;
     }
 
     /** Returns the check of the latest run, or null if that run failed. */
@@ -194,17 +191,17 @@ final class SystemCopy implements AutoCloseable {
         return new InputException(file.sourceName() + ": " + cause + "; " + remedy + processes.describeLogs());
     }
 
-    private List<Instance> listRestartableInstances() {
+    List<Instance> listRestartableInstances() {
         return deployment.instances().stream()
                 .filter(instance -> file.canRestart(instance.service()))
                 .toList();
     }
 
-    private void endLifetimes(List<Instance> instances) throws InterruptedException {
+    private void endLifetimes(List<Instance> instances) {
         for (Instance instance : instances) {
             ProcessLifetime lifetime = lifetimesByInstance.get(instance.name());
             if (lifetime != null) {
-                lifetime.end();
+                lifetime.markEnded();
                 lifetimesByInstance.remove(instance.name());
             }
         }

@@ -258,13 +258,17 @@ final class SystemProcesses implements AutoCloseable {
         }
     }
 
-    /** Each process gets a thread, so that all share their scans of the process table and their waits. */
     private void stopProcesses(List<String> labels) {
-        CompletableFuture.allOf(labels.stream()
-                        .map(processesByLabel::remove)
-                        .filter(Objects::nonNull)
-                        .map(process -> CompletableFuture.runAsync(
-                                process::close, task -> new Thread(task, "stop-process").start()))
+        closeInParallel(labels.stream()
+                .map(processesByLabel::remove)
+                .filter(Objects::nonNull)
+                .map(process -> process::close));
+    }
+
+    /** Each closer gets a thread, so that all share their scans of the process table and their waits. */
+    static void closeInParallel(Stream<Runnable> closers) {
+        CompletableFuture.allOf(closers.map(closer ->
+                                CompletableFuture.runAsync(closer, task -> new Thread(task, "stop-process").start()))
                         .toArray(CompletableFuture[]::new))
                 .join();
     }

@@ -5,11 +5,16 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.LimitExceededException;
+import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,16 +30,22 @@ final class TestBed implements AutoCloseable {
     final CallNames names = new CallNames();
     final MessageMasks masks = new MessageMasks();
     final Behaviours behaviours = new Behaviours(masks);
-    final UntracedCalls untraced = new UntracedCalls();
+    final Invalidations invalidations = new Invalidations();
+    final FailureLog failures = new FailureLog();
+    final UntracedCalls untraced = new UntracedCalls(invalidations);
     final BackgroundCommands backgroundCommands = new BackgroundCommands(names);
-    final LateEventWatch lateEvents = new LateEventWatch(this);
     final InterferenceCheck interference = new InterferenceCheck(this);
-    final LateCheckWatch lateChecks = new LateCheckWatch(this);
+    final SingleFaultRepeater repeater = new SingleFaultRepeater(this);
+
+    /** What the verdict must say about all runs. */
+    final Set<String> notices = new ConcurrentSkipListSet<>();
+
     final SettleTimes settleTimes;
     final WatchTable watches;
     final CopyPool pool;
     final RunExecutor executor;
 
+    private final Set<Experiment> experimentsWithExit = ConcurrentHashMap.newKeySet();
     private Knowledge knowledge = new Knowledge(0);
 
     /** Work on one copy of the system. */
@@ -50,7 +61,7 @@ final class TestBed implements AutoCloseable {
     TestBed(ServicesFile file) {
         HttpClient client = StepClient.createHttpClient();
         this.file = file;
-        this.settleTimes = new SettleTimes(file.timing());
+        this.settleTimes = new SettleTimes(file.timing(), invalidations, failures);
         this.watches = new WatchTable(file.timing().lateWindow());
         this.pool = new CopyPool(file, names, client);
         this.executor = new RunExecutor(file, client, settleTimes, untraced, names);
@@ -58,9 +69,8 @@ final class TestBed implements AutoCloseable {
 
     /** Returns the knowledge of the current version, after taking account of the late calls so far. */
     synchronized Knowledge getKnowledge() {
-        pool.listCopies()
-                .forEach(copy -> settleTimes.addLateCalls(copy.getRegistry().pollLateCalls()));
-        int version = names.getVersion() + settleTimes.getVersion() + untraced.getVersion() + pool.getVersion();
+        pool.listCopies().forEach(copy -> copy.getRegistry().pollLateCalls().forEach(settleTimes::addLateCall));
+        int version = names.getVersion() + invalidations.getVersion();
         if (knowledge.version != version) {
             knowledge = new Knowledge(version);
         }
@@ -76,17 +86,17 @@ final class TestBed implements AutoCloseable {
     /** Waits for {@code duration}, unless {@code used} becomes outdated or the services are stopped first. */
     void awaitTime(Duration duration, Knowledge used) throws TargetException, InterruptedException {
         for (long endNanos = System.nanoTime() + duration.toNanos(); endNanos - System.nanoTime() > 0; ) {
-            Thread.sleep(POLL_INTERVAL_MS);
+            TimeUnit.NANOSECONDS.sleep(
+                    Math.min(endNanos - System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS)));
             pool.checkOpen();
             checkVersion(used);
         }
     }
 
     /** Performs {@code work}, and again with an exclusive lease for as long as it is disturbed. */
-    <T> T withLease(boolean isExclusive, boolean mustRestart, LeasedWork<T> work)
-            throws TargetException, IOException, InterruptedException {
+    <T> T withLease(LeaseKind kind, LeasedWork<T> work) throws TargetException, IOException, InterruptedException {
         for (int count = 0; count < MAX_DISTURBANCE_COUNT; count++) {
-            try (Lease lease = pool.acquireLease(isExclusive || count > 0, mustRestart)) {
+            try (Lease lease = pool.acquireLease(kind == LeaseKind.SHARED && count > 0 ? LeaseKind.EXCLUSIVE : kind)) {
                 return work.perform(lease);
             } catch (DisturbedRunException e) {
                 pool.checkOpen();
@@ -107,7 +117,10 @@ final class TestBed implements AutoCloseable {
                 TimeUnit.NANOSECONDS.toMillis(observation.entry().endNanos()),
                 observation.failure(),
                 observation.slowPath());
-        lateEvents.addRun(experiment, observation);
+        if (observation.failure() != null
+                && Results.PROCESS_EXITED.equals(observation.failure().result())) {
+            experimentsWithExit.add(experiment);
+        }
         if (!observation.isFinalFailure()) {
             watches.addRun(observation, behaviours.digestOutlines(observation));
         }
@@ -116,16 +129,51 @@ final class TestBed implements AutoCloseable {
 
     /** Cold or overloaded processes time out and retry at every level, which can exceed the limits of one run but not of the next. */
     private Observation executeWithinLimits(Lease lease, Experiment experiment)
-            throws DisturbedRunException, IOException, InterruptedException {
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
         for (int runCount = 1; ; runCount++) {
             try {
-                return executor.executeRun(lease, experiment);
+                return executor.executeRun(lease, experiment, false);
             } catch (LimitExceededException e) {
                 if (runCount == MAX_OVERSIZE_RUN_COUNT || !file.isStateless()) {
                     throw e;
                 }
                 LOGGER.debug("the run of [{}] is repeated: {}", experiment.faults(), e.getMessage());
             }
+        }
+    }
+
+    /** Returns whether a process has exited late: while its copy was idle, or in the run of an experiment that passes. */
+    boolean pollLateExit(Knowledge used) throws IOException {
+        boolean hasLateExit = experimentsWithExit.removeIf(experiment -> used.findReach(experiment) != null);
+        for (SystemCopy copy : pool.listIdleCopies()) {
+            hasLateExit |= copy.pollExit();
+        }
+        return hasLateExit;
+    }
+
+    /** Invalidates the answers so far if {@code experiment}, whose answer was another, has a failure that nothing explains. */
+    void invalidateByFailure(Experiment experiment) {
+        if (failures.countUnexplainedFailures(experiment) > 0) {
+            invalidations.invalidateAnswers("further runs of [" + experiment.faults() + "] contradict its answer ("
+                    + failures.getReason(experiment) + ")");
+        }
+    }
+
+    /** Goes on with one copy, unless the file sets their number, and returns whether there were more. */
+    boolean reduceToOneCopy() {
+        boolean isReducible = pool.isReducible();
+        if (isReducible) {
+            recordInterference();
+        }
+        return isReducible;
+    }
+
+    /** Invalidates the answers so far, and goes on with one copy. Copies that share a database or a file disturb each other. */
+    void recordInterference() {
+        if (pool.reduceToOneCopy()) {
+            failures.explainByInterference();
+            invalidations.invalidateAnswers(
+                    "the copies of the services disturbed each other, as if they shared state; only one runs from now on");
         }
     }
 

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.targets.http.proxy.Run;
 import org.ldfi.targets.http.proxy.RunPlan;
@@ -30,19 +28,10 @@ final class UntracedCalls {
     private final Map<String, Duration> watchTimesByCall = new HashMap<>();
 
     private final Set<String> backgroundCalls = new HashSet<>();
-    private @Nullable String change;
-    private final AtomicInteger version = new AtomicInteger();
+    private final Invalidations invalidations;
 
-    /** Returns a number that grows whenever a call that counted as lost context proves to be background. */
-    int getVersion() {
-        return version.get();
-    }
-
-    /** Returns why the version has grown since the last call, or null. */
-    synchronized @Nullable String pollChange() {
-        String result = change;
-        change = null;
-        return result;
+    UntracedCalls(Invalidations invalidations) {
+        this.invalidations = invalidations;
     }
 
     synchronized List<String> removeBackgroundCalls(Collection<String> names) {
@@ -79,8 +68,7 @@ final class UntracedCalls {
     private synchronized void addBackgroundCalls(Set<String> names) {
         for (String name : names) {
             if (backgroundCalls.add(name) && watchTimesByCall.containsKey(name)) {
-                change = "the call " + name + " proved to be background traffic";
-                version.incrementAndGet();
+                invalidations.invalidateAnswers("the call " + name + " proved to be background traffic");
             }
         }
     }

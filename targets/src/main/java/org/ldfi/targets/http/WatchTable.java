@@ -1,36 +1,40 @@
 package org.ldfi.targets.http;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 
 /**
- * Which behaviours have been watched for late work. A behaviour is watched when the process that showed it has lived for
- * the whole window afterwards. A restart cuts a watch short, and the behaviour must then be shown again. Thread-safe.
+ * Which behaviours the answers rely on, and whether each has been followed by the window for late work. That needs no further
+ * run if the process that showed the behaviour lived for the whole window afterwards. Thread-safe.
  */
 final class WatchTable {
     private final Duration window;
     private final Map<UUID, Watch> watchesByOutline = new HashMap<>();
-    private final Map<UUID, Source> requiredSourcesByOutline = new LinkedHashMap<>();
+    private final Set<UUID> requiredOutlines = new HashSet<>();
+    private final Map<Source, Set<UUID>> outlinesBySource = new LinkedHashMap<>();
 
-    /** The experiment and the phase that show a behaviour. */
-    record Source(Experiment experiment, int phase) {
+    /**
+     * The run that first showed some behaviours.
+     *
+     * @param isPass false if it has a failure that late work could undo
+     */
+    record Source(Experiment experiment, int phase, boolean isPass) {
         /** Returns the phase, or the last one of a newer {@code baseline} that has fewer. */
         int getPhase(Baseline baseline) {
             return Math.min(phase, baseline.predecessors().size());
         }
     }
 
-    private record Watch(ProcessLifetime lifetime, long endNanos) {
-        boolean isCut() {
-            return lifetime.isEndedBefore(endNanos);
-        }
-    }
+    private record Watch(ProcessLifetime lifetime, long endNanos) {}
 
     WatchTable(Duration window) {
         this.window = window;
@@ -40,58 +44,50 @@ final class WatchTable {
     synchronized void addRun(Observation observation, Map<String, UUID> outlines) {
         outlines.forEach((instance, outline) -> {
             ProcessLifetime lifetime = observation.lifetimes().get(instance);
-            if (lifetime != null && !hasWatch(outline)) {
+            if (lifetime != null && findWatch(outline) == null) {
                 watchesByOutline.put(outline, new Watch(lifetime, observation.endNanos() + window.toNanos()));
             }
         });
     }
 
     /** Records that an answer relies on {@code outlines} having no late work, and returns whether any is new. */
-    synchronized boolean requireWatches(Source source, Map<String, UUID> outlines) {
-        int count = requiredSourcesByOutline.size();
-        outlines.values().forEach(outline -> requiredSourcesByOutline.putIfAbsent(outline, source));
-        return requiredSourcesByOutline.size() > count;
+    synchronized boolean requireWatches(Source source, Collection<UUID> outlines) {
+        List<UUID> newOutlines = outlines.stream().filter(requiredOutlines::add).toList();
+        if (!newOutlines.isEmpty()) {
+            outlinesBySource.computeIfAbsent(source, key -> new HashSet<>()).addAll(newOutlines);
+        }
+        return !newOutlines.isEmpty();
     }
 
     synchronized void clearRequirements() {
-        requiredSourcesByOutline.clear();
+        requiredOutlines.clear();
+        outlinesBySource.clear();
     }
 
     synchronized List<Source> listSources() {
-        return requiredSourcesByOutline.values().stream().distinct().toList();
+        return List.copyOf(outlinesBySource.keySet());
     }
 
-    /** Returns what must run again, because a behaviour of it has no watch that can still complete. */
-    synchronized List<Source> listUnwatchedSources() {
-        return requiredSourcesByOutline.entrySet().stream()
-                .filter(entry -> !hasWatch(entry.getKey()))
-                .map(Map.Entry::getValue)
-                .distinct()
-                .toList();
+    /** Returns the behaviours that {@code source} was the first to show. */
+    synchronized Set<UUID> getOutlines(Source source) {
+        return Set.copyOf(outlinesBySource.getOrDefault(source, Set.of()));
     }
 
-    /** Gives up the behaviours that did not come back, such as an error that happened once. */
-    synchronized void dropUnwatchedSources(Predicate<Source> isDropped) {
-        requiredSourcesByOutline
-                .entrySet()
-                .removeIf(entry -> isDropped.test(entry.getValue()) && !hasWatch(entry.getKey()));
-    }
-
-    /** Keeps restarts from cutting the required watches, and returns the time until the last of them is complete. */
-    synchronized Duration protectWatches() {
+    /** Returns the time until the watches of {@code source} are complete, or null if a restart has ended one early. */
+    synchronized @Nullable Duration findRemainingTime(Source source) {
         long remainingNanos = 0;
-        for (UUID outline : requiredSourcesByOutline.keySet()) {
-            Watch watch = watchesByOutline.get(outline);
-            if (watch != null && !watch.isCut()) {
-                watch.lifetime().protectUntil(watch.endNanos());
-                remainingNanos = Math.max(remainingNanos, watch.endNanos() - System.nanoTime());
+        for (UUID outline : getOutlines(source)) {
+            Watch watch = findWatch(outline);
+            if (watch == null) {
+                return null;
             }
+            remainingNanos = Math.max(remainingNanos, watch.endNanos() - System.nanoTime());
         }
         return Duration.ofNanos(remainingNanos);
     }
 
-    private boolean hasWatch(UUID outline) {
+    private @Nullable Watch findWatch(UUID outline) {
         Watch watch = watchesByOutline.get(outline);
-        return watch != null && !watch.isCut();
+        return watch == null || watch.lifetime().isEndedBefore(watch.endNanos()) ? null : watch;
     }
 }

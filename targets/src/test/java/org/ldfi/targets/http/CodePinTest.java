@@ -11,10 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CodePinTest {
     private static final String LOCAL_START = "start: 'LIBRARIES=../library sh ../code/main.sh'";
+
+    private static final String BUILD_ID = "build_id: echo 1";
 
     @TempDir
     Path directory;
@@ -33,30 +34,30 @@ class CodePinTest {
         writeOldFile("code/main.sh");
         Path file = writeOldFile(name);
         CodePin running = createPin(LOCAL_START, "");
-        assertThat(running.pinCode(directory.resolve("pin"))).isNull();
+        assertThat(running.pinCode(directory.resolve("pin"), false)).isNull();
 
         Files.writeString(file, "new");
 
-        assertThat(createPin(LOCAL_START, "").pinCode(directory.resolve("pin")))
+        assertThat(createPin(LOCAL_START, BUILD_ID).pinCode(directory.resolve("pin"), true))
                 .isEqualTo(isCode ? file + " has changed" : null);
         if (isCode) {
             assertThatThrownBy(running::checkUnchanged).hasMessageContaining("during the campaign");
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"start: 'exec docker run shop'", "instances: [{upstream: 8080}]"})
-    void codeInNoLocalFileResumesOnlyWithABuildId(String service) throws IOException {
+    @Test
+    void resultsAreReusedOnlyWithABuildIdAndAPinOfThisRelease() throws IOException {
         Path pinFile = directory.resolve("pin");
-        assertThat(createPin(service, "").pinCode(pinFile)).isNull();
-
-        assertThat(createPin(service, "").pinCode(pinFile)).contains("build_id");
-        assertThat(createPin(service, "build_id: echo 1").pinCode(pinFile)).isNull();
+        assertThat(createPin(LOCAL_START, BUILD_ID).pinCode(pinFile, true)).contains("another release");
+        assertThat(createPin(LOCAL_START, "").pinCode(pinFile, false)).isNull();
+        assertThat(createPin(LOCAL_START, "").pinCode(pinFile, true)).contains("build_id");
+        assertThat(createPin(LOCAL_START, BUILD_ID).pinCode(pinFile, true)).isNull();
     }
 
     @Test
     void aDamagedPinInvalidatesResults() throws IOException {
-        assertThat(createPin(LOCAL_START, "").pinCode(writeOldFile("pin"))).endsWith("is damaged");
+        assertThat(createPin(LOCAL_START, BUILD_ID).pinCode(writeOldFile("pin"), true))
+                .endsWith("is damaged");
     }
 
     private Path writeOldFile(String name) throws IOException {

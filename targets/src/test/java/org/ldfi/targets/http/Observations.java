@@ -21,6 +21,7 @@ final class Observations {
                 .toList();
         return new Observation(
                 new Call("", "request", "front.0", null, "200", "200", 0, 0, 0, "", "", 0, calls),
+                List.of(),
                 passes ? null : new Observation.Failure(Results.FAIL, "status 500", ""),
                 firedFaults,
                 firedFaults,

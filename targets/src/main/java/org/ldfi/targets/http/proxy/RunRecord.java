@@ -1,8 +1,10 @@
 package org.ldfi.targets.http.proxy;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -18,6 +20,7 @@ public final class RunRecord {
     private final SortedSet<String> untracedCalls;
     private final List<String> unnumberedCommands;
     private final Map<String, Boolean> overlapsByCommand;
+    private final Set<String> waitingPaths = new HashSet<>();
     private final boolean isTruncated;
     private final @Nullable String unreachableInstance;
     private final boolean hasDelayedOrphan;
@@ -85,6 +88,11 @@ public final class RunRecord {
         return unreachableInstance;
     }
 
+    /** Returns the attempts whose callers were still waiting, although no handler was running for them. */
+    public Set<String> getWaitingPaths() {
+        return waitingPaths;
+    }
+
     /** Returns an attempt whose handler was still running. */
     public @Nullable String getUnfinishedPath() {
         return unfinishedPath;
@@ -100,6 +108,8 @@ public final class RunRecord {
                 .map(attempt -> {
                     if (attempt.isHandlerRunning()) {
                         unfinishedPath = attempt.position.path();
+                    } else if (attempt.isOpen()) {
+                        waitingPaths.add(attempt.position.path());
                     }
                     if (!hasDelayedOrphan && attempt.isUnexplainedTimeout()) {
                         unexplainedTimeoutPath = attempt.position.path();

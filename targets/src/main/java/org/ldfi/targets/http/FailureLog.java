@@ -1,0 +1,127 @@
+package org.ldfi.targets.http;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.RunClassifier.Sample;
+
+/**
+ * Every failure that a run has shown. It outlives the restarts of the search, so that a failure ends as a finding, as flaky, or
+ * in a notice that says what refuted it. Thread-safe.
+ */
+final class FailureLog {
+    /** More notices of this kind would bury the others. */
+    private static final int MAX_NOTICE_COUNT = 10;
+
+    private final Map<Experiment, Entry> entriesByExperiment = new LinkedHashMap<>();
+
+    private static final class Entry {
+        String reason = "";
+        String explanation = "";
+        /** Whether work that follows the run could have made it pass. */
+        boolean dependsOnLateWork;
+
+        int unexplainedCount;
+        int passCountSinceFailure;
+        /** Whether the answer that the current search has got is a pass; null if it has none. */
+        @Nullable
+        Boolean isPass;
+    }
+
+    synchronized void addSample(Experiment experiment, Sample sample) {
+        Failure failure = sample.run().failure();
+        Entry entry = entriesByExperiment.get(experiment);
+        if (failure != null) {
+            addFailure(experiment, failure, sample.voidCause() == null ? null : sample.voidCause().description);
+        } else if (entry != null && sample.isCounted()) {
+            entry.passCountSinceFailure++;
+        }
+    }
+
+    /** Records a failure. {@code explanation} is null unless something other than the fault set may have caused it. */
+    synchronized void addFailure(Experiment experiment, Failure failure, @Nullable String explanation) {
+        Entry entry = entriesByExperiment.computeIfAbsent(experiment, key -> new Entry());
+        entry.passCountSinceFailure = 0;
+        if (explanation == null || entry.unexplainedCount == 0) {
+            entry.reason = failure.reason();
+            entry.explanation = Objects.requireNonNullElse(explanation, "");
+            entry.dependsOnLateWork = !failure.isFinal();
+        }
+        entry.unexplainedCount += explanation == null ? 1 : 0;
+    }
+
+    /** Returns how many runs of {@code experiment} have failed for no other known cause than its faults. */
+    synchronized int countUnexplainedFailures(Experiment experiment) {
+        Entry entry = entriesByExperiment.get(experiment);
+        return entry == null ? 0 : entry.unexplainedCount;
+    }
+
+    /** Returns the reason of a failure of {@code experiment}, or an empty string. */
+    synchronized String getReason(Experiment experiment) {
+        Entry entry = entriesByExperiment.get(experiment);
+        return entry == null ? "" : entry.reason;
+    }
+
+    /** Records that runs whose faults {@code isAffected} accepts were judged before their work had ended. */
+    synchronized void explainByLateWork(Predicate<FaultSet> isAffected) {
+        entriesByExperiment.forEach((experiment, entry) -> {
+            if (entry.dependsOnLateWork && isAffected.test(experiment.faults())) {
+                explainFailures(entry, "it was judged before its late work had ended");
+            }
+        });
+    }
+
+    synchronized void explainByInterference() {
+        entriesByExperiment
+                .values()
+                .forEach(entry -> explainFailures(entry, "the copies of the services disturbed each other"));
+    }
+
+    private static void explainFailures(Entry entry, String explanation) {
+        entry.unexplainedCount = 0;
+        entry.explanation = explanation;
+    }
+
+    synchronized void addAnswer(Experiment experiment, boolean isPass) {
+        Entry entry = entriesByExperiment.get(experiment);
+        if (entry != null) {
+            entry.isPass = isPass;
+        }
+    }
+
+    /** Records that a new search begins, which has no answers. */
+    synchronized void clearAnswers() {
+        entriesByExperiment.values().forEach(entry -> entry.isPass = null);
+    }
+
+    /** Describes the failures of the experiments that {@code isListed} accepts, unless the search reports them itself. */
+    synchronized List<String> listNotices(Predicate<Experiment> isListed) {
+        List<String> notices = entriesByExperiment.entrySet().stream()
+                .filter(item -> isListed.test(item.getKey()) && !Boolean.FALSE.equals(item.getValue().isPass))
+                .sorted(Comparator.comparing(item -> item.getValue().unexplainedCount == 0))
+                .map(item -> describeEntry(item.getKey(), item.getValue()))
+                .collect(Collectors.toList());
+        int otherCount = notices.size() - MAX_NOTICE_COUNT;
+        if (otherCount > 0) {
+            notices.subList(MAX_NOTICE_COUNT, notices.size()).clear();
+            notices.add(otherCount + " more fault sets failed in a run and are no finding");
+        }
+        return notices;
+    }
+
+    private static String describeEntry(Experiment experiment, Entry entry) {
+        return "a run of [" + experiment.faults() + "] failed (" + entry.reason + ")"
+                + (entry.explanation.isEmpty() ? "" : ", but " + entry.explanation)
+                + (entry.isPass == null
+                        ? "; the last search has no answer for that set"
+                        : "; " + entry.passCountSinceFailure + " later runs passed, so it counts as a pass");
+    }
+}

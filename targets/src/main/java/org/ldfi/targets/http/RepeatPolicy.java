@@ -1,0 +1,216 @@
+package org.ldfi.targets.http;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.targets.http.RunClassifier.Sample;
+
+/**
+ * The sequential test that decides one experiment from its {@linkplain RunClassifier classified} runs. It is designed for a
+ * fault set that fails one run in ten, and has two error rates:
+ *
+ * <ul>
+ *   <li>5% that {@link #DETECTION_PASS_COUNT} runs do not show such a failure;
+ *   <li>1% that {@link #REFUTATION_PASS_COUNT} runs do not show it again, once it has been seen.
+ * </ul>
+ *
+ * The other counts follow from these rates. journal/repeat-policy.md has the alternatives.
+ */
+final class RepeatPolicy {
+    private static final double FAILURE_RATE = 0.1;
+    private static final double MISS_PROBABILITY = 0.05;
+    private static final double FALSE_REFUTATION_PROBABILITY = 0.01;
+
+    /** 29 passes. */
+    static final int DETECTION_PASS_COUNT = countRuns(FAILURE_RATE, MISS_PROBABILITY);
+
+    /** 44 passes. */
+    static final int REFUTATION_PASS_COUNT = countRuns(FAILURE_RATE, FALSE_REFUTATION_PROBABILITY);
+
+    /** 5 runs with one outcome, which rule out that the two outcomes are equally likely. */
+    static final int MAJORITY_RUN_COUNT = countRuns(0.5, MISS_PROBABILITY);
+
+    /** How long runs go on that refute a failure, or that are void. Runs of up to 0.7 s reach their full count in it. */
+    static final Duration TIME_LIMIT = Duration.ofSeconds(30);
+
+    /** The void runs that must fit before {@link #TIME_LIMIT} applies: a streak of delays on used and on new processes. */
+    private static final int MIN_VOID_RUN_COUNT = 2 * RunClassifier.DELAYED_RUN_COUNT + 2;
+
+    /** Ends an experiment whose void failures keep coming. It has room for several refutations. */
+    private static final int MAX_RUN_COUNT = 5 * REFUTATION_PASS_COUNT;
+
+    private final LongSupplier clockNanos;
+    private final int earlierFailureCount;
+    private final List<Sample> samples = new ArrayList<>();
+    private boolean hasSeenFailure;
+    private long lastFailureNanos;
+    private long lastCountedNanos;
+    private int passCountSinceFailure;
+    private int voidStreakLength;
+
+    /**
+     * What an experiment needs while its runs agree.
+     *
+     * @param hasRoutedCrash whether it crashes a replica that only some runs are routed to. No record shows whether a run met
+     *     the crash, so a pass does not contradict a failure
+     */
+    record Plan(int passCount, int failureCount, boolean hasRoutedCrash) {}
+
+    /**
+     * The outcome of an experiment.
+     *
+     * @param sample the run that stands for it
+     * @param flakiness set if it is neither a pass nor a failure: why
+     */
+    record Decision(Sample sample, @Nullable String flakiness) {
+        boolean isPass() {
+            return flakiness == null && !sample.hasFailed();
+        }
+    }
+
+    /** {@code earlierFailureCount} runs of this experiment have failed before, and nothing explains them. */
+    RepeatPolicy(LongSupplier clockNanos, int earlierFailureCount) {
+        this.clockNanos = clockNanos;
+        this.earlierFailureCount = earlierFailureCount;
+        this.hasSeenFailure = earlierFailureCount > 0;
+        this.lastFailureNanos = clockNanos.getAsLong();
+        this.lastCountedNanos = lastFailureNanos;
+    }
+
+    /** Returns the failure rate that {@code passCount} passes miss with {@link #MISS_PROBABILITY}. */
+    static double computeMissedRate(int passCount) {
+        return 1 - Math.pow(MISS_PROBABILITY, 1.0 / passCount);
+    }
+
+    private static int countRuns(double rate, double errorProbability) {
+        return (int) Math.ceil(Math.log(errorProbability) / Math.log(1 - rate));
+    }
+
+    void addSample(Sample sample) {
+        samples.add(sample);
+        voidStreakLength = sample.isCounted() ? 0 : voidStreakLength + 1;
+        if (sample.isCounted()) {
+            lastCountedNanos = clockNanos.getAsLong();
+            passCountSinceFailure++;
+        }
+        if (sample.hasFailed()) {
+            hasSeenFailure = true;
+            lastFailureNanos = clockNanos.getAsLong();
+            passCountSinceFailure = 0;
+        }
+    }
+
+    boolean hasSeenFailure() {
+        return hasSeenFailure;
+    }
+
+    List<Sample> listCountedSamples() {
+        return samples.stream().filter(Sample::isCounted).toList();
+    }
+
+    /** Returns the decision, or null if it needs more runs. Call it when every phase has had its run. */
+    @Nullable
+    Decision decideAfterRound(Plan plan) {
+        List<Sample> failures =
+                listCountedSamples().stream().filter(Sample::hasFailed).toList();
+        List<Sample> passes = listCountedSamples().stream()
+                .filter(sample -> !sample.hasFailed())
+                .toList();
+        // With a routed crash, a single failure may be followed by passes only, and is then refuted like any other.
+        if (plan.hasRoutedCrash()
+                ? failures.size() >= Math.max(2, plan.failureCount())
+                : passes.isEmpty() && failures.size() >= plan.failureCount()) {
+            return chooseSample(failures);
+        }
+        // The phases may differ: a failure in every run of one phase is a failure, and one stray pass does not change
+        // that.
+        List<List<Sample>> failingPhases = failures.stream()
+                .collect(Collectors.groupingBy(Sample::phase, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .filter(group -> passes.stream()
+                                .filter(pass -> pass.phase() == group.get(0).phase())
+                                .count()
+                        <= 1)
+                .toList();
+        for (List<Sample> group : failingPhases) {
+            if (group.size() >= Math.max(MAJORITY_RUN_COUNT, plan.failureCount())) {
+                return chooseSample(group);
+            }
+        }
+        Decision decision =
+                passes.isEmpty() || !failingPhases.isEmpty() ? null : decidePass(plan, passes, failures.size());
+        return decision == null ? decideAfterRun(plan) : decision;
+    }
+
+    /** Returns a decision that need not wait for the other phases, or null. */
+    @Nullable
+    Decision decideAfterRun(Plan plan) {
+        List<Sample> counted = listCountedSamples();
+        // A repeat would cost the request's whole timeout, and the search confirms each finding by another experiment.
+        if (counted.size() == 1 && counted.get(0).run().hasTimedOut()) {
+            return chooseSample(counted);
+        }
+        if (voidStreakLength >= REFUTATION_PASS_COUNT
+                || (voidStreakLength >= MIN_VOID_RUN_COUNT && hasExpired(lastCountedNanos))) {
+            Sample last = samples.get(samples.size() - 1);
+            return new Decision(
+                    last,
+                    "none of its last " + voidStreakLength + " runs counted, because "
+                            + Objects.requireNonNull(last.voidCause()).description);
+        }
+        return samples.size() >= MAX_RUN_COUNT + 2 * plan.passCount() ? describeFlakiness() : null;
+    }
+
+    private @Nullable Decision decidePass(Plan plan, List<Sample> passes, int failureCount) {
+        int unexplainedCount = earlierFailureCount + failureCount;
+        if (unexplainedCount > 1 && !plan.hasRoutedCrash()) {
+            return describeFlakiness();
+        }
+        if (passCountSinceFailure < plan.passCount()) {
+            return null;
+        }
+        if (!hasSeenFailure || passCountSinceFailure >= REFUTATION_PASS_COUNT) {
+            return unexplainedCount > 1 ? describeFlakiness() : chooseSample(passes);
+        }
+        if (passCountSinceFailure < MAJORITY_RUN_COUNT || !hasExpired(lastFailureNanos)) {
+            return null;
+        }
+        // Fewer passes refute only a void failure, for which another cause is known.
+        return unexplainedCount == 0 ? chooseSample(passes) : describeFlakiness();
+    }
+
+    private boolean hasExpired(long startNanos) {
+        return clockNanos.getAsLong() - startNanos >= TIME_LIMIT.toNanos();
+    }
+
+    private Decision describeFlakiness() {
+        List<Sample> failures = samples.stream().filter(Sample::hasFailed).toList();
+        Sample sample = failures.stream().filter(Sample::isCounted).findFirst().orElse(samples.get(0));
+        return new Decision(
+                sample,
+                (earlierFailureCount + failures.size()) + " of " + (earlierFailureCount + samples.size())
+                        + " runs failed");
+    }
+
+    /** Prefers the earliest phase, then the most frequent shape. */
+    private static Decision chooseSample(List<Sample> candidates) {
+        Map<Object, Long> countsByShape = candidates.stream()
+                .collect(Collectors.groupingBy(sample -> sample.run().getShape(false), Collectors.counting()));
+        return new Decision(
+                Collections.min(
+                        candidates,
+                        Comparator.comparingInt(Sample::phase)
+                                .thenComparingLong(sample ->
+                                        -countsByShape.getOrDefault(sample.run().getShape(false), 0L))),
+                null);
+    }
+}

@@ -1,0 +1,61 @@
+package org.ldfi.targets.http;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.TestBed.OutdatedRunException;
+
+/** Runs tasks side by side, on enough threads for all copies. A task may submit further tasks. */
+final class TaskGroup implements AutoCloseable {
+    private final ExecutorService executor =
+            Executors.newFixedThreadPool(CopyPool.MAX_COPY_COUNT, new DefaultThreadFactory("services-task", true));
+    private final CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
+    private final AtomicInteger openCount = new AtomicInteger();
+
+    /** Work on the services. */
+    interface Task {
+        void run() throws TargetException, IOException, InterruptedException;
+    }
+
+    /** A task whose knowledge is outdated just ends. An interrupt would leave a request of its run in progress. */
+    @SuppressWarnings("FutureReturnValueIgnored") // awaitTasks takes the future from the completion service.
+    void submitTask(Task task) {
+        openCount.incrementAndGet();
+        completions.submit(() -> {
+            try {
+                task.run();
+                return true;
+            } catch (OutdatedRunException e) {
+                return false;
+            }
+        });
+    }
+
+    /** Waits for all tasks, or throws the first failure. */
+    void awaitTasks() throws TargetException, IOException, InterruptedException {
+        try {
+            for (; openCount.get() > 0; openCount.decrementAndGet()) {
+                completions.take().get();
+            }
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof TargetException cause) {
+                throw cause;
+            }
+            if (e.getCause() instanceof RuntimeException cause) {
+                throw cause;
+            }
+            throw new IOException(e.getCause());
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+}
