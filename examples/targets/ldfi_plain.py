@@ -1,63 +1,96 @@
 """Runs ordinary handler functions as a target with plain evidence and probes (docs/probes.md).
 
 A handler takes a `Context`, makes its calls through it, and returns its result. Time is virtual.
-Invocations never overlap, so ldfi cannot model `Context.state`, and runs real fault sets for a target that uses it.
+Without `Promises` a handler may do anything deterministic, and ldfi runs the whole system under each fault set.
 """
 
 import json
 import sys
 from collections import Counter
-from collections.abc import Callable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Any
 
-from ldfi_target import Encoder, Span
+from ldfi_target import Encoder, Span, digest_sources
 
 LATENCY_MS = 1
 Json = dict[str, Any]
 
 
+@dataclass(frozen=True)
+class Promises:
+    """Declares that handlers use only their `Context`, and share nothing but the counters in `state`.
+
+    `check` runs after a run whose client returned "pass", reads only the counters in `checked_state`, and returns "pass" or
+    the reason for a failure. ldfi may then predict fault sets without running them.
+    """
+
+    state: Sequence[str] = ()
+    check: Callable[["FinalCounts"], str] | None = None
+    checked_state: Sequence[str] = ()
+
+
 @dataclass
 class Invocation:
-    """One run of the client or of a handler, with the state that it shares with the rest of its session."""
+    """One run of the client or of a handler."""
 
     handlers: dict[str, Callable[["Context"], str]]
     state: Counter[str]
     faults: frozenset[str]
     stubs: Json
     mode: str
+    promises: Promises | None = None
+    true_tests: frozenset[str] | None = None
+    # Handlers run in program order, and not in the order of virtual time. So tests read the additions of an earlier pass.
+    known_additions: list[tuple[str, int]] = field(default_factory=list)
+    additions: list[tuple[str, int]] = field(default_factory=list)
+    has_read_counter: bool = False
 
 
 @dataclass
 class Context:
-    """What a handler can do. `message` is its request, and `state` is shared by all handlers of a run."""
+    """What a handler can do. `message` is its request."""
 
     invocation: Invocation
     message: Json
     span: Span
     path_prefix: str
-    time_ms: int
-    attempt_counts: Counter[str] = field(default_factory=Counter)
+    _time_ms: int
+    name_counts: Counter[str] = field(default_factory=Counter)
 
     @property
     def state(self) -> Counter[str]:
+        """Any state that all handlers of a run share."""
+        self._forbid_under_promises("state", "add_to_counter and test_counter")
         return self.invocation.state
 
     @property
     def mode(self) -> str:
         """The invocation's mode. The client checks the final state only in "whole-run", which experiments have too."""
+        self._forbid_under_promises("mode", "Promises.check")
         return self.invocation.mode
+
+    @property
+    def time_ms(self) -> int:
+        self._forbid_under_promises("time_ms", "sleep, and fixed timeouts")
+        return self._time_ms
+
+    @time_ms.setter
+    def time_ms(self, time_ms: int) -> None:
+        self.sleep(time_ms - self.time_ms)
+
+    def sleep(self, duration_ms: int) -> None:
+        self._time_ms += duration_ms
 
     def call_instance(self, call_name: str, instance: str, timeout_ms: int, **message: Any) -> str:
         """Makes the next attempt of `call_name`, waits for it, and returns its result."""
-        self.attempt_counts[call_name] += 1
-        name = f"{call_name}@{self.attempt_counts[call_name]}"
+        name = self._number_name(call_name)
         path = self.path_prefix + name
         request = json.dumps([instance.rpartition(".")[0], message], sort_keys=True)
-        rpc = self.span.add_child("rpc", name, self.time_ms, instance=instance, input=request)
+        rpc = self.span.add_child("rpc", name, self._time_ms, instance=instance, input=request)
         stubs, faults = self.invocation.stubs, self.invocation.faults
         stub = stubs.get(path, None if self.path_prefix else stubs.get(call_name))
-        result, sent_ms = "timeout", self.time_ms + LATENCY_MS
+        result, sent_ms = "timeout", self._time_ms + LATENCY_MS
         if stub is not None:
             result = {"drop": "timeout", "refuse": "unavailable"}.get(stub["action"], stub.get("result"))
             sent_ms += stub["delay_ms"]
@@ -67,23 +100,75 @@ class Context:
                 handler = run_handler(self.invocation, request, path + "/", sent_ms)
                 rpc.children.append(handler)
                 result, sent_ms = handler.result, handler.end_ms
-        deadline_ms = self.time_ms + timeout_ms
+        deadline_ms = self._time_ms + timeout_ms
         if result == "timeout" or f"drop-response:{path}" in faults or sent_ms + LATENCY_MS > deadline_ms:
             rpc.set_result("timeout", deadline_ms)
         else:
             rpc.set_result(result, sent_ms + LATENCY_MS)
-        self.time_ms = rpc.end_ms
+        self._time_ms = rpc.end_ms
         return rpc.result
 
     def run_in_parallel(self, branches: list[Callable[[], str]]) -> list[str]:
-        """Starts all branches now, and waits for all. They must not use `state`."""
-        start_ms, end_ms, results = self.time_ms, self.time_ms, []
+        """Starts all branches now, and waits for all. They must share nothing but counters."""
+        start_ms, end_ms, results = self._time_ms, self._time_ms, []
         for branch in branches:
-            self.time_ms = start_ms
+            self._time_ms = start_ms
             results.append(branch())
-            end_ms = max(end_ms, self.time_ms)
-        self.time_ms = end_ms
+            end_ms = max(end_ms, self._time_ms)
+        self._time_ms = end_ms
         return results
+
+    def add_to_counter(self, name: str, key: str) -> None:
+        """Adds 1 to the counter `key`. Like the name of a call, `name` identifies this position in the handler."""
+        self.span.add_child("counter_add", self._number_name(name), self._time_ms, key=key)
+        self.invocation.additions.append((key, self._time_ms))
+
+    def test_counter(self, name: str, key: str, at_least: int) -> bool:
+        """Returns whether the counter `key` had `at_least` additions in earlier milliseconds."""
+        name = self._number_name(name)
+        invocation = self.invocation
+        if invocation.true_tests is None or self.path_prefix:
+            invocation.has_read_counter = True
+            count = sum(each == key and time_ms < self._time_ms for each, time_ms in invocation.known_additions)
+            is_true = count >= at_least
+        else:
+            is_true = name in invocation.true_tests
+        return add_test(self.span, name, self._time_ms, is_true, key=key, at_least=at_least)
+
+    def _number_name(self, name: str) -> str:
+        self.name_counts[name] += 1
+        return f"{name}@{self.name_counts[name]}"
+
+    def _forbid_under_promises(self, attribute: str, replacement: str) -> None:
+        if self.invocation.promises is not None:
+            raise SystemExit(f"Context.{attribute} breaks the Promises of this target: use {replacement}, or declare none")
+
+
+@dataclass
+class FinalCounts:
+    """The counters after a run, as the final check reads them."""
+
+    invocation: Invocation
+    root: Span
+    results: dict[str, bool] = field(default_factory=dict)
+
+    def has_at_least(self, key: str, at_least: int) -> bool:
+        name = f"{key}>={at_least}"
+        if name not in self.results:
+            true_tests = self.invocation.true_tests
+            count = sum(each == key for each, _ in self.invocation.additions)
+            is_true = count >= at_least if true_tests is None else name in true_tests
+            self.results[name] = add_test(self.root, name, self.root.end_ms, is_true, key=key, at_least=at_least, final=True)
+        return self.results[name]
+
+    def count_up_to(self, key: str, limit: int) -> int:
+        """Returns the count of `key`, or `limit` if that is smaller."""
+        return next((count for count in range(limit) if not self.has_at_least(key, count + 1)), limit)
+
+
+def add_test(parent: Span, name: str, time_ms: int, is_true: bool, **fields: Any) -> bool:
+    parent.add_child("counter_test", name, time_ms, **fields).set_result(json.dumps(is_true), time_ms)
+    return is_true
 
 
 def run_handler(invocation: Invocation, request: str, path_prefix: str, start_ms: int) -> Span:
@@ -91,30 +176,44 @@ def run_handler(invocation: Invocation, request: str, path_prefix: str, start_ms
     service, message = json.loads(request)
     context = Context(invocation, message, Span("internal", "handler", start_ms), path_prefix, start_ms + 1)
     result = invocation.handlers[service](context)
-    return context.span.set_result(result, context.time_ms)
+    return context.span.set_result(result, context._time_ms)
 
 
-def serve_handlers(handlers: dict[str, Callable[[Context], str]], version: str) -> None:
+def run_invocation(invocation: Invocation, request: str) -> Span:
+    """Repeats the run until its tests have read its own additions. Each pass is right for longer than the one before."""
+    root = run_handler(invocation, request, "", 0)
+    if invocation.has_read_counter and invocation.additions != invocation.known_additions:
+        return run_invocation(replace(invocation, state=Counter(), known_additions=invocation.additions, additions=[]), request)
+    check = invocation.promises and invocation.promises.check
+    if check and invocation.mode == "whole-run" and root.result == "pass":
+        root.result = check(FinalCounts(invocation, root))
+    return root
+
+
+def serve_handlers(
+    handlers: dict[str, Callable[[Context], str]], version: str | None = None, promises: Promises | None = None
+) -> None:
     """Answers experiments and probes until the input ends. `handlers["client"]` returns "pass" for a good run."""
+    version = version or digest_sources()
 
-    def run_invocation(message: Json, state: Counter[str]) -> Json:
+    def answer_invocation(message: Json) -> Json:
+        true_tests = frozenset(message["true_tests"]) if "true_tests" in message else None
         stubs, mode = message.get("stubs", {}), message.get("mode", "whole-run")
-        invocation = Invocation(handlers, state, frozenset(message["faults"]), stubs, mode)
+        invocation = Invocation(handlers, Counter(), frozenset(message["faults"]), stubs, mode, promises, true_tests)
         request = message["callee"]["input"] if "callee" in message else json.dumps(["client", message["request"]])
-        root = run_handler(invocation, request, "", 0)
+        root = run_invocation(invocation, request)
         encoder = Encoder()
         spans = [encoder.encode_span(span, parent) for span, parent in root.walk_tree()]
         return {"outcome": "pass" if root.result == "pass" else "fail", "version": version, "spans": spans}
 
+    declarations: Json = {"probes": True}
+    if promises is not None:
+        state, check = list(promises.state), list(promises.checked_state)
+        declarations["promises"] = {"equal_inputs": True, "fixed_timing": True, "state": state, "check": check}
     for line in sys.stdin:
         message = json.loads(line)
-        answer: Json = {"id": message["id"], "probes": True, "traces": []}
-        if "sessions" not in message:
-            answer |= run_invocation(message, Counter())
-        for session in message.get("sessions", []):
-            state: Counter[str] = Counter()
-            for invocation in session:
-                trace = run_invocation(invocation, state)
-                if invocation["mode"] != "untraced":
-                    answer["traces"].append(trace)
-        print(json.dumps(answer), flush=True)
+        if "sessions" in message:
+            answer = {"traces": [answer_invocation(invocation) for (invocation,) in message["sessions"]]}
+        else:
+            answer = answer_invocation(message) | declarations
+        print(json.dumps({"id": message["id"], **answer}), flush=True)

@@ -1,9 +1,11 @@
 """Building blocks for a target that speaks ldfi's target protocol (docs/targets.md)."""
 
+import hashlib
 import json
 import sys
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any
 
 
@@ -68,11 +70,24 @@ class Encoder:
         return encoded
 
 
-def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str) -> None:
+def digest_sources() -> str:
+    """Returns a version that changes with the arguments, and with every loaded module outside the standard library."""
+    digest = hashlib.sha256(json.dumps(sys.argv[1:]).encode())
+    for name, module in sorted(sys.modules.items()):
+        path = getattr(module, "__file__", None)
+        # A machine's own start-up hooks would give each worker another version.
+        is_hook = name.endswith("customize") or (name.startswith("_") and name != "__main__")
+        if path and not is_hook and name.partition(".")[0] not in sys.stdlib_module_names and Path(path).is_file():
+            digest.update(Path(path).read_bytes())
+    return digest.hexdigest()[:12]
+
+
+def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str | None = None) -> None:
     """Answers each input line with the span tree that `run_experiment` returns, until the input ends.
 
     The root's result is "pass", or the reason for the failure.
     """
+    version = version or digest_sources()
     for line in sys.stdin:
         message = json.loads(line)
         root = run_experiment(Experiment(message["seed"], message["request"], frozenset(message["faults"])))

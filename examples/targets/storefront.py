@@ -7,7 +7,7 @@ The argument --fixed removes the defect.
 import sys
 from functools import partial
 
-from ldfi_plain import Context, serve_handlers
+from ldfi_plain import Context, Promises, serve_handlers
 
 TILE_COUNT = 12
 REPLICA_COUNT = 4
@@ -44,4 +44,5 @@ def serve_lookup(_context: Context) -> str:
 
 
 if __name__ == "__main__":
-    serve_handlers({"client": run_client, "page": serve_page, "session": serve_lookup, "tiles": serve_lookup}, "1")
+    handlers = {"client": run_client, "page": serve_page, "session": serve_lookup, "tiles": serve_lookup}
+    serve_handlers(handlers, promises=Promises())

@@ -7,7 +7,6 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.inferred.InferredCase;
-import org.ldfi.solver.inferred.InferredStrategy;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,9 +41,7 @@ public final class InferenceRun implements Callable<Integer> {
     private String checkSeed(long seed) {
         try {
             Search search = usesPrograms ? InferredCase.checkPrograms(seed) : InferredCase.checkCase(seed);
-            boolean hasState = search.getPromises().stream()
-                    .anyMatch(promise -> promise.startsWith(InferredStrategy.SHARED_STATE_PROMISE));
-            String outcome = search.getStatus() + " " + search.getMode() + (hasState ? "_WITH_STATE" : "");
+            String outcome = search.getStatus() + " " + search.getMode();
             System.out.printf(
                     "seed %d: %s, %d experiments %s%n",
                     seed, outcome, search.getExperimentCount(), search.getNotices());

@@ -22,7 +22,21 @@ public record Evidence(
         boolean attributesTraced,
         List<Span> spans,
         @Nullable String nondeterminism,
-        @Nullable RunNotes notes) {
+        @Nullable RunNotes notes,
+        Promises promises) {
+    /** Creates the evidence of a target that declares no {@link Promises}. */
+    public Evidence(
+            @Nullable Boolean passed,
+            @Nullable String reason,
+            @Nullable String version,
+            boolean structured,
+            boolean attributesTraced,
+            List<Span> spans,
+            @Nullable String nondeterminism,
+            @Nullable RunNotes notes) {
+        this(passed, reason, version, structured, attributesTraced, spans, nondeterminism, notes, Promises.NONE);
+    }
+
     /** Creates the evidence of a target that runs in virtual time. */
     public Evidence(
             @Nullable Boolean passed,
@@ -49,5 +63,10 @@ public record Evidence(
     /** Returns whether the target runs real processes, whose times and routing vary between runs. */
     public boolean isRealTime() {
         return notes != null;
+    }
+
+    public Evidence withPromises(Promises newPromises) {
+        return new Evidence(
+                passed, reason, version, structured, attributesTraced, spans, nondeterminism, notes, newPromises);
     }
 }

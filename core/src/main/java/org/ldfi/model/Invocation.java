@@ -61,8 +61,8 @@ public record Invocation(
         return new Invocation(newRequest, callee, stubs, callStubs, faults, mode, overlapMs);
     }
 
-    public Invocation withFaults(FaultSet newFaults) {
-        return new Invocation(request, callee, stubs, callStubs, newFaults, mode, overlapMs);
+    public Invocation withStubs(Map<String, Stub> newStubs) {
+        return new Invocation(request, callee, newStubs, callStubs, faults, mode, overlapMs);
     }
 
     public Invocation withOverlap(long newOverlapMs) {

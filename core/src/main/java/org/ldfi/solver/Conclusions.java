@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.ldfi.model.Experiment;
 
 /** What a search has concluded so far: its findings, including those of earlier strategies, and its notices. */
 final class Conclusions {
@@ -17,12 +18,14 @@ final class Conclusions {
     private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
 
     private FindingTable findings;
+    private SeenFailures seenFailures;
 
     Conclusions(SearchOptions options, ExperimentTable experiments, NoteTable notes) {
         this.options = options;
         this.experiments = experiments;
         this.notes = notes;
         this.findings = new FindingTable(options, experiments);
+        this.seenFailures = new SeenFailures(options, experiments);
     }
 
     /** Returns the sets that the current strategy has reported. A withdrawal or a regrouping replaces the table. */
@@ -42,6 +45,7 @@ final class Conclusions {
     void withdrawSets() {
         findings.getConfirmedFindings().forEach(finding -> withdrawnFindings.put(finding.id(), finding));
         findings = new FindingTable(options, experiments);
+        seenFailures = new SeenFailures(options, experiments);
     }
 
     void removeFlakySets() {
@@ -63,12 +67,22 @@ final class Conclusions {
                         DeterminismCheck.describeExperiment(refuted) + " did not fail as its lineage predicted"));
     }
 
+    /** Returns the failed runs that the reported sets, which are all of up to {@code reportedSize} faults, newly fail to explain. */
+    List<Experiment> takeUnexplainedFailures(int reportedSize) {
+        int confirmedSize = Math.min(reportedSize, findings.getConfirmedSize());
+        return seenFailures.takeUnexplained(findings, Math.min(confirmedSize, notes.getSmallestFlakySize() - 1));
+    }
+
     /** Returns the confirmed findings, ordered by their representative sets. */
     List<Finding> listFindings(int completeSize) {
         Map<String, Finding> findingsById = new TreeMap<>(withdrawnFindings);
         // A withdrawn representative within the complete size has been reported again, or is not minimal.
         findingsById.values().removeIf(finding -> finding.experiment().faults().size() <= completeSize);
-        findings.getConfirmedFindings().forEach(finding -> findingsById.put(finding.id(), finding));
+        for (Finding current : findings.getConfirmedFindings()) {
+            // Another strategy may give the same failure another cause.
+            findingsById.values().removeIf(finding -> finding.experiment().equals(current.experiment()));
+            findingsById.put(current.id(), current);
+        }
         return findingsById.values().stream()
                 .sorted(Comparator.comparing(finding -> finding.experiment().faults()))
                 .toList();

@@ -3,6 +3,7 @@ package org.ldfi.solver;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
 
 /**
  * Compares each result with the earlier ones, to detect a target that is not deterministic or that changed. On a target
@@ -63,13 +64,15 @@ public final class DeterminismCheck {
     /** Returns how a result from real time differs from the first result of {@code row}, or null if it does not. */
     @Nullable
     String findFlakiness(int row, Judgement judgement) {
-        if (!judgement.isRealTime() || !experiments.hasResult(row)) {
+        if (!judgement.isRealTime() || !experiments.isCounted(row)) {
             return null;
         }
         Judgement first = experiments.getJudgement(row);
-        return first.agreesWith(judgement)
-                ? null
-                : "it gave " + describeJudgement(first) + " and then " + describeJudgement(judgement);
+        // Another search version may check more, so only a failure that it saw must repeat.
+        boolean agrees = experiments.hasResult(row)
+                ? first.agreesWith(judgement)
+                : first.outcome() == Outcome.PASS || judgement.outcome() != Outcome.PASS;
+        return agrees ? null : "it gave " + describeJudgement(first) + " and then " + describeJudgement(judgement);
     }
 
     /** Describes two results of {@code experiment} that disagree. */

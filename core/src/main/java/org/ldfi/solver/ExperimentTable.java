@@ -4,10 +4,13 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Interner;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 
 /** Every requested experiment with its first result, as one row of primitive columns. */
@@ -33,6 +36,8 @@ final class ExperimentTable {
 
     private final BitSet repeatedRows = new BitSet();
     private final BitSet freshResultRows = new BitSet();
+
+    private BiFunction<Experiment, Cause, Cause> causeRefiner = (experiment, traced) -> traced;
 
     ExperimentTable(FaultSetTable faultSets) {
         this.faultSets = faultSets;
@@ -84,8 +89,20 @@ final class ExperimentTable {
         return countedIndexes.getInt(row);
     }
 
+    /** Sets the {@link Strategy#refineCause} of the current strategy. The stored causes depend only on the evidence. */
+    void setCauseRefiner(BiFunction<Experiment, Cause, Cause> causeRefiner) {
+        this.causeRefiner = causeRefiner;
+    }
+
     Judgement getJudgement(int row) {
-        return replaceDigest(templates.getValue(templateIds.getInt(row)), digests.getLong(row));
+        Judgement judgement = replaceDigest(templates.getValue(templateIds.getInt(row)), digests.getLong(row));
+        Cause traced = judgement.cause();
+        return traced == null ? judgement : judgement.withCause(causeRefiner.apply(getExperiment(row), traced));
+    }
+
+    /** Returns the outcome of the result that was the {@code index}-th to be counted. */
+    Outcome getCountedOutcome(int index) {
+        return templates.getValue(templateIds.getInt(countedRows.getInt(index))).outcome();
     }
 
     @Nullable

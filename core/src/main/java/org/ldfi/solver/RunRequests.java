@@ -21,16 +21,16 @@ final class RunRequests {
         this.lineageVersion = lineageVersion;
     }
 
-    void requestRun(int row, Experiment experiment, Purpose purpose, int priority, int round) {
+    void requestRun(int row, Experiment experiment, Purpose purpose, int priority, int round, long planDigest) {
         if (!requestedRows.get(row)) {
             requestedRows.set(row);
-            tasks.addRun(row, round, priority, lineageVersion.getAsInt(), experiment, purpose, false);
+            tasks.addRun(row, round, priority, lineageVersion.getAsInt(), experiment, purpose, false, planDigest);
         }
     }
 
     void requestConfirmation(int row, Experiment experiment, int round, boolean needsFreshRun) {
         if (!experiments.hasResult(row)) {
-            requestRun(row, experiment, Purpose.CONFIRMATION, CONFIRMATION_PRIORITY, round);
+            requestRun(row, experiment, Purpose.CONFIRMATION, CONFIRMATION_PRIORITY, round, 0);
         }
         if (needsFreshRun && !freshRequestedRows.get(row)) {
             freshRequestedRows.set(row);
@@ -41,7 +41,8 @@ final class RunRequests {
                     lineageVersion.getAsInt(),
                     experiment,
                     Purpose.CONFIRMATION,
-                    true);
+                    true,
+                    0);
         }
     }
 

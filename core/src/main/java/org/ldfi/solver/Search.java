@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /**
@@ -99,7 +100,9 @@ public final class Search {
 
     /** Applies a result. Copies, late results and any order of open tasks are allowed. */
     public Effect applyResult(TaskResult result) {
-        Effect effect = result instanceof TaskResult.Ran ran ? applyRun(ran) : applyAnswer((TaskResult.Solved) result);
+        Effect effect = result instanceof TaskResult.Ran ran
+                ? applyRun(checkPlan(ran))
+                : applyAnswer((TaskResult.Solved) result);
         if (effect == Effect.APPLIED) {
             finishStep();
         }
@@ -296,6 +299,15 @@ public final class Search {
         tasks.closeTask(solved.taskId());
         host.deliverAnswer(solved);
         return Effect.APPLIED;
+    }
+
+    /** A worker with another plan has run another probe than its task stands for, so its pass shows nothing. */
+    private TaskResult.Ran checkPlan(TaskResult.Ran ran) {
+        return tasks.findOpenTask(ran.taskId()) instanceof Task.Run run
+                        && run.planDigest() != ran.planDigest()
+                        && ran.judgement().outcome() == Outcome.PASS
+                ? new TaskResult.Ran(ran.taskId(), SearchWorker.UNKNOWN_PROBE, ByteString.EMPTY, ran.elapsedMs())
+                : ran;
     }
 
     private Effect applyRun(TaskResult.Ran ran) {

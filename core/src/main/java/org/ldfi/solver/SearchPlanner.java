@@ -91,6 +91,10 @@ public final class SearchPlanner {
         if (!profile.offersProbes()) {
             return Optional.of("it does not run probes");
         }
+        List<String> missingPromises = profile.promises().listMissing();
+        if (!missingPromises.isEmpty()) {
+            return Optional.of("its answer does not declare these promises: " + String.join(", ", missingPromises));
+        }
         if (!profile.hasDurations()) {
             return Optional.of("its spans have no durations");
         }

@@ -24,6 +24,14 @@ import org.ldfi.solver.inferred.proto.Summary;
 
 /** The worker's half of a search. It is thread-safe, so that the worker threads of a process share one lineage. */
 public final class SearchWorker {
+    /** The result of a probe that the worker does not know, or built from another plan than that of its task. */
+    static final Judgement UNKNOWN_PROBE = new Judgement(
+            Outcome.MISSING_EVIDENCE,
+            "a worker does not have the plan of the probe",
+            0,
+            new Cause(Outcome.MISSING_EVIDENCE, "", "probe", "unknown plan"),
+            null);
+
     private final SearchOptions options;
     private volatile StrategyWorker strategy;
     private volatile int lineageVersion;
@@ -77,14 +85,16 @@ public final class SearchWorker {
             return new TargetAnswer.WholeRun(evidence, target.offersProbes());
         }
         Probe probe = strategy.createProbe(experiment);
+        long planDigest = strategy.getPlanDigest();
         Experiment wholeRun = probe.findWholeRun();
         if (wholeRun != null) {
             // A prediction is audited against the runs that findings come from, not against the target's imitation of
             // them.
-            return new TargetAnswer.Probed(probe, List.of(target.run(wholeRun)));
+            return new TargetAnswer.Probed(probe, planDigest, List.of(target.run(wholeRun)));
         }
         return new TargetAnswer.Probed(
                 probe,
+                planDigest,
                 probe.sessions().isEmpty() ? List.of() : target.runProbe(probe).orElse(List.of()));
     }
 
@@ -97,8 +107,7 @@ public final class SearchWorker {
         TargetAnswer.Probed probed = (TargetAnswer.Probed) answer;
         List<Evidence> traces = probed.traces();
         if (probed.probe().sessions().isEmpty()) {
-            return new TaskResult.Ran(
-                    task.id(), new Judgement(Outcome.PASS, "", 0, null, null), ByteString.EMPTY, elapsedMs);
+            return new TaskResult.Ran(task.id(), UNKNOWN_PROBE, ByteString.EMPTY, elapsedMs);
         }
         if (traces.isEmpty()
                 || traces.size() != probed.probe().listTracedInvocations().size()) {
@@ -107,7 +116,12 @@ public final class SearchWorker {
         Judgement judgement =
                 new Judgement(Outcome.PASS, "", 0, null, traces.get(0).version());
         return new TaskResult.Ran(
-                task.id(), judgement, strategy.reduceProbe(task.experiment(), probed.probe(), traces), elapsedMs);
+                task.id(),
+                judgement,
+                strategy.reduceProbe(task.experiment(), probed.probe(), traces),
+                elapsedMs,
+                null,
+                probed.planDigest());
     }
 
     private TaskResult.Ran reduceEvidence(Task.Run task, Evidence evidence, boolean offersProbes, long elapsedMs) {
@@ -116,16 +130,10 @@ public final class SearchWorker {
         ByteString observation = root == null
                 ? strategy.reduceIncompleteEvidence(task.experiment(), evidence)
                 : strategy.reduceTrace(task.experiment(), evidence, root, offersProbes);
-        Judgement judgement = checked.judgement();
-        Cause traced = judgement.cause();
-        Cause known = traced == null ? null : strategy.findCause(task.experiment());
-        if (traced != null && known != null) {
-            judgement = judgement.withCause(traced.refine(known.service(), known.subject(), known.mechanism()));
-        }
         TargetProfile profile = task.experiment().equals(options.createProfileRun())
                 ? TargetProfile.of(evidence, checked, offersProbes, options.filter())
                 : null;
-        return new TaskResult.Ran(task.id(), judgement, observation, elapsedMs, profile);
+        return new TaskResult.Ran(task.id(), checked.judgement(), observation, elapsedMs, profile, 0);
     }
 
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */

@@ -105,6 +105,7 @@ public final class SolverCodec {
                 .setExperiment(encodeExperiment(run.experiment()))
                 .setPurposeValue(run.purpose().ordinal())
                 .setFreshTarget(run.freshTarget())
+                .setPlanDigest(run.planDigest())
                 .build();
     }
 
@@ -120,7 +121,8 @@ public final class SolverCodec {
                 message.getLineageVersion(),
                 decodeExperiment(run.getExperiment()),
                 PURPOSES[run.getPurposeValue()],
-                run.getFreshTarget());
+                run.getFreshTarget(),
+                run.getPlanDigest());
     }
 
     public static TaskResultMessage encodeResult(TaskResult result) {
@@ -129,7 +131,8 @@ public final class SolverCodec {
             builder.setRan(TaskResultMessage.Ran.newBuilder()
                     .setJudgement(encodeJudgement(ran.judgement()))
                     .setObservation(ran.observation())
-                    .setElapsedMs(ran.elapsedMs()));
+                    .setElapsedMs(ran.elapsedMs())
+                    .setPlanDigest(ran.planDigest()));
             if (ran.profile() != null) {
                 builder.getRanBuilder().setProfile(ran.profile().toMessage());
             }
@@ -149,7 +152,8 @@ public final class SolverCodec {
                 decodeJudgement(ran.getJudgement()),
                 ran.getObservation(),
                 ran.getElapsedMs(),
-                ran.hasProfile() ? TargetProfile.fromMessage(ran.getProfile()) : null);
+                ran.hasProfile() ? TargetProfile.fromMessage(ran.getProfile()) : null,
+                ran.getPlanDigest());
     }
 
     public static ExperimentMessage encodeExperiment(Experiment experiment) {

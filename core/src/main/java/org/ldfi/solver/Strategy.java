@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 
@@ -24,6 +25,11 @@ public interface Strategy {
 
     /** Receives the first answer of each job. */
     void acceptAnswer(long jobId, ByteString answer);
+
+    /** Returns the cause of the failed {@code experiment}, if the strategy knows more of it than its trace shows; or else {@code traced}. */
+    default Cause refineCause(Experiment experiment, Cause traced) {
+        return traced;
+    }
 
     /** Returns the largest size up to which every minimal failing set has been reported, or -1. */
     int getCompleteSize();

@@ -14,6 +14,9 @@ public interface StrategyContext {
     /** Opens a task at the current lineage version, unless {@code experiment} is already open or has a result. */
     void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round);
 
+    /** Requests a probe that workers build from a plan of their own. Only a result for {@code planDigest} passes. */
+    void requestProbe(Experiment probe, long planDigest, int round);
+
     /** Returns the counted result of {@code experiment}, or null if it has none yet. */
     @Nullable
     Judgement getJudgement(Experiment experiment);

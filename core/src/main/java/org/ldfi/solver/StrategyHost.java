@@ -111,6 +111,11 @@ final class StrategyHost implements StrategyContext {
         conclusions.requestConfirmations(requests);
         conclusions.findRefutation().ifPresent(this::requestHandover);
         if (handover == null) {
+            conclusions
+                    .takeUnexplainedFailures(getStrategy().getCompleteSize())
+                    .forEach(this::reportUnexplainedFailure);
+        }
+        if (handover == null) {
             return;
         }
         Optional<SearchPlanner.Choice> successor = planner.chooseSuccessor(handover, profile);
@@ -118,6 +123,15 @@ final class StrategyHost implements StrategyContext {
             replaceStrategy(successor.get());
         } else {
             requestExperiment(options.createProfileRun(), Purpose.CANDIDATE, 0, 1);
+        }
+    }
+
+    private void reportUnexplainedFailure(Experiment run) {
+        if (mode == SearchOptions.Mode.WHOLE_RUN) {
+            notes.addFlakySet(run, "it failed once, and neither it nor a subset failed when its size was searched");
+        } else {
+            requestHandover(new Handover.BrokenPromise(
+                    DeterminismCheck.describeExperiment(run) + " failed, but the lineage predicts a pass"));
         }
     }
 
@@ -140,13 +154,20 @@ final class StrategyHost implements StrategyContext {
         scriptIndexesByProbeId.clear();
         mode = newMode;
         strategy = newStrategy;
+        experiments.setCauseRefiner(newStrategy::refineCause);
         newStrategy.start();
     }
 
     @Override
     public void requestExperiment(Experiment experiment, Purpose purpose, int priority, int round) {
         requests.requestRun(
-                experiments.internExperiment(experiment, purpose, round), experiment, purpose, priority, round);
+                experiments.internExperiment(experiment, purpose, round), experiment, purpose, priority, round, 0);
+    }
+
+    @Override
+    public void requestProbe(Experiment probe, long planDigest, int round) {
+        requests.requestRun(
+                experiments.internExperiment(probe, Purpose.PROBE, round), probe, Purpose.PROBE, 0, round, planDigest);
     }
 
     @Override
@@ -197,7 +218,8 @@ final class StrategyHost implements StrategyContext {
 
     @Override
     public void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
-        if (!notes.isFlaky(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults))) {
+        if (!requests.isEmpty()
+                && !notes.isFlaky(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults))) {
             conclusions.getTable().addSet(seed, requests, faults, cause, round);
         }
     }

@@ -2,8 +2,6 @@ package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Probe;
@@ -19,7 +17,7 @@ public interface StrategyWorker {
     /** Reduces complete, consistent evidence. {@code offersProbes} is whether the target can run probes. */
     ByteString reduceTrace(Experiment experiment, Evidence evidence, TraceNode root, boolean offersProbes);
 
-    /** Returns the probe that the strategy has requested as {@code experiment}, or an empty one if it is outdated. */
+    /** Returns the probe that the strategy has requested as {@code experiment}, or an empty one if it does not know it. */
     default Probe createProbe(Experiment experiment) {
         return Probe.EMPTY;
     }
@@ -29,9 +27,9 @@ public interface StrategyWorker {
         return ByteString.EMPTY;
     }
 
-    /** Returns the cause of the failing {@code experiment} if the strategy's lineage shows more of it than its trace, or null. */
-    default @Nullable Cause findCause(Experiment experiment) {
-        return null;
+    /** Returns the digest of the plan from which {@link #createProbe} now builds probes, or 0 if the deltas hold them in full. */
+    default long getPlanDigest() {
+        return 0;
     }
 
     /** Reduces incomplete evidence, whose spans may not form a tree and must teach no alternative. */

@@ -9,6 +9,6 @@ public sealed interface TargetAnswer {
     /** The answer to a run of the whole system. */
     record WholeRun(Evidence evidence, boolean offersProbes) implements TargetAnswer {}
 
-    /** The answer to {@code probe}. It has no traces if the target did not run it. */
-    record Probed(Probe probe, List<Evidence> traces) implements TargetAnswer {}
+    /** The answer to {@code probe}, which was built from the plan with {@code planDigest}. It has no traces if the target did not run it. */
+    record Probed(Probe probe, long planDigest, List<Evidence> traces) implements TargetAnswer {}
 }

@@ -5,6 +5,7 @@ import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.Outcome;
+import org.ldfi.model.Promises;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
 import org.ldfi.solver.proto.TargetProfileMessage;
@@ -20,12 +21,14 @@ import org.ldfi.solver.proto.TargetProfileMessage;
 public record TargetProfile(
         EvidenceKind evidenceKind,
         boolean offersProbes,
+        Promises promises,
         boolean passes,
         boolean hasDurations,
         int pointCount,
         int attemptCount) {
     /** The profile of a target that gave no evidence. */
-    static final TargetProfile UNANSWERED = new TargetProfile(EvidenceKind.PLAIN, false, false, false, 0, 0);
+    static final TargetProfile UNANSWERED =
+            new TargetProfile(EvidenceKind.PLAIN, false, Promises.NONE, false, false, 0, 0);
 
     /** What a target's spans show. */
     public enum EvidenceKind {
@@ -44,6 +47,7 @@ public record TargetProfile(
         return new TargetProfile(
                 evidence.structured() ? EvidenceKind.STRUCTURED : unstructuredKind,
                 offersProbes,
+                evidence.promises(),
                 checked.judgement().outcome() == Outcome.PASS,
                 root != null && root.getEndMs() > root.getStartMs(),
                 root == null
@@ -59,6 +63,11 @@ public record TargetProfile(
         return new TargetProfile(
                 EvidenceKind.valueOf(message.getEvidenceKind()),
                 message.getOffersProbes(),
+                new Promises(
+                        message.getEqualInputs(),
+                        message.getFixedTiming(),
+                        message.hasStateKeys() ? message.getStateKeys().getKeysList() : null,
+                        message.hasCheckKeys() ? message.getCheckKeys().getKeysList() : null),
                 message.getPasses(),
                 message.getHasDurations(),
                 message.getPointCount(),
@@ -66,14 +75,22 @@ public record TargetProfile(
     }
 
     TargetProfileMessage toMessage() {
-        return TargetProfileMessage.newBuilder()
+        TargetProfileMessage.Builder message = TargetProfileMessage.newBuilder()
                 .setEvidenceKind(evidenceKind.name())
                 .setOffersProbes(offersProbes)
                 .setPasses(passes)
                 .setHasDurations(hasDurations)
                 .setPointCount(pointCount)
                 .setAttemptCount(attemptCount)
-                .build();
+                .setEqualInputs(promises.equalInputs())
+                .setFixedTiming(promises.fixedTiming());
+        if (promises.stateKeys() != null) {
+            message.getStateKeysBuilder().addAllKeys(promises.stateKeys());
+        }
+        if (promises.checkKeys() != null) {
+            message.getCheckKeysBuilder().addAllKeys(promises.checkKeys());
+        }
+        return message.build();
     }
 
     /** Returns the spans of the run as plain evidence: the root, and each attempt with its handler. */

@@ -18,9 +18,31 @@ public sealed interface Task {
     /** The number of lineage deltas that the worker must have merged. It may have merged more. */
     int lineageVersion();
 
-    /** An experiment. With {@code freshTarget} it runs in a target instance that has run nothing else. */
-    record Run(long id, int priority, int lineageVersion, Experiment experiment, Purpose purpose, boolean freshTarget)
-            implements Task {}
+    /**
+     * An experiment.
+     *
+     * @param freshTarget whether it runs in a target instance that has run nothing else
+     * @param planDigest for a probe, the {@link StrategyWorker#getPlanDigest} of a worker that can build it
+     */
+    record Run(
+            long id,
+            int priority,
+            int lineageVersion,
+            Experiment experiment,
+            Purpose purpose,
+            boolean freshTarget,
+            long planDigest)
+            implements Task {
+        public Run(
+                long id,
+                int priority,
+                int lineageVersion,
+                Experiment experiment,
+                Purpose purpose,
+                boolean freshTarget) {
+            this(id, priority, lineageVersion, experiment, purpose, freshTarget, 0);
+        }
+    }
 
     /** A solver job, whose encoding only {@link SearchWorker} reads. */
     record Solve(long id, int priority, int lineageVersion, ByteString job) implements Task {}

@@ -14,15 +14,18 @@ public sealed interface TaskResult {
      * @param observation the trace, reduced to what the worker's lineage did not yet hold
      * @param elapsedMs how long the experiment held its worker
      * @param profile set for the answer to {@link SearchOptions#createProfileRun}
+     * @param planDigest for a probe, the {@link StrategyWorker#getPlanDigest} of the worker that built it
      */
     record Ran(
             long taskId,
             Judgement judgement,
             ByteString observation,
             long elapsedMs,
-            @Nullable TargetProfile profile) implements TaskResult {
+            @Nullable TargetProfile profile,
+            long planDigest)
+            implements TaskResult {
         public Ran(long taskId, Judgement judgement, ByteString observation, long elapsedMs) {
-            this(taskId, judgement, observation, elapsedMs, null);
+            this(taskId, judgement, observation, elapsedMs, null, 0);
         }
     }
 

@@ -51,12 +51,20 @@ final class TaskTable {
     }
 
     /** Adds a run, which a later {@link #openAffordableRuns} opens. */
-    void addRun(int row, int round, int priority, int version, Experiment experiment, Purpose purpose, boolean fresh) {
+    void addRun(
+            int row,
+            int round,
+            int priority,
+            int version,
+            Experiment experiment,
+            Purpose purpose,
+            boolean fresh,
+            long planDigest) {
         int id = allocateId(row, round);
         if (fresh) {
             freshTaskIds.set(id);
         }
-        Task.Run run = new Task.Run(id, priority, version, experiment, purpose, fresh);
+        Task.Run run = new Task.Run(id, priority, version, experiment, purpose, fresh, planDigest);
         if (fresh || chargedRows.get(row)) {
             repeatedRuns.add(run);
         } else {

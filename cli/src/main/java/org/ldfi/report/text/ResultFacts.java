@@ -99,21 +99,29 @@ public final class ResultFacts {
             case "attributes_traced" -> "the traces show every decision that depends on the request";
             case "class_by" -> "requests behave alike if they agree on " + String.join(", ", scope.classBy());
             case "equal_inputs" -> "a service that gets an equal request behaves alike, whoever calls it";
+            case "fixed_timing" -> "a service depends on time only through fixed timeouts and deadlines";
+            // Release 0.2.0 stored the next three.
             case "probed_durations" ->
                 "a service that behaves alike with the fastest, the slowest and random answers does so with all";
             case "averaged_delays" ->
                 "the reported times are noisy, and each delay equals the mean of its measurements";
             case "no_shared_state" -> "no call changes what a later call does; the search for such state found none";
-            default ->
-                promise.startsWith(InferredStrategy.SHARED_STATE_PROMISE) ? describeSharedState(promise) : promise;
+            default -> describeCounters(promise);
         };
     }
 
-    private static String describeSharedState(String promise) {
-        List<String> names = List.of(promise.substring(InferredStrategy.SHARED_STATE_PROMISE.length())
-                .split(", ", -1));
-        return "the only state that calls share is the " + formatCount(names.size(), "counter")
-                + " that the search found: "
+    private static String describeCounters(String promise) {
+        boolean isCheck = promise.startsWith(InferredStrategy.CHECK_PROMISE);
+        int keysIndex = promise.indexOf(": ") + 2;
+        if (!isCheck && !promise.contains(InferredStrategy.STATE_PROMISE)) {
+            return promise;
+        }
+        if (keysIndex == promise.length()) {
+            return isCheck ? "nothing is checked after the client's result" : "no call changes what a later call does";
+        }
+        List<String> names = List.of(promise.substring(keysIndex).split(", ", -1));
+        return (isCheck ? "the final check reads only " : "calls share no state but ")
+                + formatCount(names.size(), "counter") + ": "
                 + String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMED_COUNTERS)))
                 + (names.size() > MAX_NAMED_COUNTERS ? " and others" : "");
     }

@@ -56,7 +56,7 @@ final class ControlSession implements Target {
         List<Probe.Session> sessions = new ArrayList<>(probe.sessions());
         sessions.add(Probe.Session.of(List.of(Invocation.ofWholeRun(control.request(), control.faults(), Map.of()))));
         int traceCount = probe.listTracedInvocations().size();
-        return target.runProbe(new Probe(probe.seed(), sessions, probe.sources()))
+        return target.runProbe(new Probe(probe.seed(), sessions))
                 .filter(traces -> traces.size() == traceCount + 1)
                 .map(traces -> {
                     evidence = traces.get(traceCount);

@@ -20,7 +20,7 @@ final class PlainTrace {
     private static final String FINAL_CHECK_RESULT = "final check failed";
     private static final long LOST_PARENT = -1;
     private static final Comparator<Node> SIBLING_ORDER =
-            Comparator.<Node>comparingLong(node -> node.startMs).thenComparing(node -> node.span.name());
+            Comparator.<Node>comparingLong(node -> node.startMs).thenComparing(node -> node.name);
 
     private final RequestDigests digests;
     private final Request request;
@@ -33,12 +33,14 @@ final class PlainTrace {
     /** A visible span with its reported times. */
     private static final class Node {
         private final Span span;
+        private final String name;
         private final List<Node> children = new ArrayList<>();
         private long startMs;
         private long endMs;
 
-        Node(Span span) {
+        Node(Span span, String name) {
             this.span = span;
+            this.name = name;
         }
     }
 
@@ -65,13 +67,15 @@ final class PlainTrace {
 
     private void visitTree(List<Node> roots) {
         Span span = source.get(cursor);
-        visitSpan((double) span.startMs(), true, roots, roots);
+        visitSpan((double) span.startMs(), true, "", roots, roots);
     }
 
     /** Consumes the span at the cursor with its subtree, adds its visible part to {@code siblings}, and returns its end. */
-    private double visitSpan(double startMs, boolean isVisible, List<Node> siblings, List<Node> roots) {
+    private double visitSpan(
+            double startMs, boolean isVisible, String pathPrefix, List<Node> siblings, List<Node> roots) {
         Span span = source.get(cursor++);
-        Node node = isVisible ? new Node(span) : null;
+        // An access is named by its path below the handler, as a probe names it.
+        Node node = isVisible ? new Node(span, isAccess(span) ? pathPrefix + span.name() : span.name()) : null;
         if (node != null) {
             siblings.add(node);
         }
@@ -95,7 +99,8 @@ final class PlainTrace {
             }
             double childEndMs = visitSpan(
                     stageMs + addNoise(child.startMs() - exactStageMs),
-                    isRpc || child.kind() instanceof SpanKind.Rpc,
+                    isRpc || child.kind() instanceof SpanKind.Rpc || (noise == 0 && isAccess(child)),
+                    isVisible ? "" : pathPrefix + span.name() + "/",
                     node == null ? siblings : node.children,
                     roots);
             if (child.endMs() <= span.endMs()) {
@@ -128,7 +133,7 @@ final class PlainTrace {
 
     private void addSpans(Node node, long parent) {
         Span span = node.span;
-        SpanKind kind = SpanKind.Internal.PLAIN;
+        SpanKind kind = isAccess(span) ? span.kind() : SpanKind.Internal.PLAIN;
         int childCount = node.children.size();
         if (span.kind() instanceof SpanKind.Rpc rpc) {
             kind = SpanKind.Rpc.ofPlain(
@@ -136,8 +141,8 @@ final class PlainTrace {
             childCount = span.childCount();
         }
         int id = spans.size();
-        spans.add(new Span(
-                id, parent, span.name(), node.startMs, node.endMs, maskResult(span), childCount, 0, null, kind));
+        spans.add(
+                new Span(id, parent, node.name, node.startMs, node.endMs, maskResult(span), childCount, 0, null, kind));
         node.children.sort(SIBLING_ORDER);
         node.children.forEach(child -> addSpans(child, id));
     }
@@ -146,5 +151,11 @@ final class PlainTrace {
         return span.parent() == Span.NO_PARENT && span.result().startsWith("counter ")
                 ? FINAL_CHECK_RESULT
                 : span.result();
+    }
+
+    /** A test with a threshold of 0 is always true, so it reads nothing. */
+    private static boolean isAccess(Span span) {
+        return span.kind() instanceof SpanKind.CounterAdd
+                || (span.kind() instanceof SpanKind.CounterTest test && test.atLeast() > 0);
     }
 }

@@ -90,6 +90,10 @@ public final class CompiledMesh {
         return mesh.networkLatencyMs();
     }
 
+    public List<String> listCounterNames() {
+        return counters.keySet().stream().sorted().toList();
+    }
+
     public int getCounterCount() {
         return counters.size();
     }

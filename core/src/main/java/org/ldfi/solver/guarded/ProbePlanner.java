@@ -136,7 +136,7 @@ final class ProbePlanner {
                 sessions.add(new Probe.Session(List.of(invocation), Set.copyOf(script.getTrueTestsList())));
             }
         }
-        return new Probe(plan.getSeed(), sessions, Map.of());
+        return new Probe(plan.getSeed(), sessions);
     }
 
     /** Returns the depth of the handler of each session of {@code plan}. */

@@ -3,15 +3,13 @@ package org.ldfi.solver.inferred;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -19,7 +17,6 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.solver.Handover;
-import org.ldfi.solver.Purpose;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
@@ -29,7 +26,6 @@ import org.ldfi.solver.TargetProfile;
 import org.ldfi.solver.inferred.proto.Delta;
 import org.ldfi.solver.inferred.proto.FailingSets;
 import org.ldfi.solver.inferred.proto.Job;
-import org.ldfi.solver.inferred.proto.Observation;
 import org.ldfi.solver.inferred.proto.Plan;
 import org.ldfi.solver.inferred.proto.Profile;
 
@@ -38,22 +34,23 @@ import org.ldfi.solver.inferred.proto.Profile;
  * next plan, runs what the plan asks for, and publishes the results. Seeds are searched one after another.
  */
 public final class InferredStrategy implements Strategy {
-    /** Starts the promise that names the shared state which was found. */
-    public static final String SHARED_STATE_PROMISE = "shared_state: ";
+    /** Starts the promise that lists the counters which handlers share. */
+    public static final String STATE_PROMISE = "state: ";
+    /** Starts the promise that lists the counters which the final check reads. */
+    public static final String CHECK_PROMISE = "check: ";
 
+    /** A quarter of what one log entry or poll reply carries unsplit. */
     private static final int MAX_DELTA_BYTES = 256 << 10;
-
-    private static final ByteString AS_PREDICTED =
-            Observation.newBuilder().setAnswered(true).build().toByteString();
 
     private final SearchOptions options;
     private final TargetProfile profile;
     private final StrategyContext context;
     private final List<Long> seeds;
     private final SortedMap<Integer, ByteString> observations = new TreeMap<>();
-    private final List<String> concludedNotices = new ArrayList<>();
-    private final Set<String> counterNames = new TreeSet<>();
     private final Map<Long, FailingSets> finalSetsBySeed = new LinkedHashMap<>();
+    /** The cause that the model gives each reported set, for the first request that it is reported for. */
+    private final Map<Experiment, Cause> modelCauses = new HashMap<>();
+
     private boolean hasEarlySets;
     private List<BitSet> requestClasses;
     private List<String> gaps = List.of();
@@ -61,9 +58,6 @@ public final class InferredStrategy implements Strategy {
     private @Nullable ModelSearch modelSearch;
 
     private int concludedCount;
-    private boolean hasConcludedGap;
-    private int completeSize;
-    private boolean isNoisy;
     private int planNumber;
     private int probeCount;
     /** The run that gave the profile is round 1. */
@@ -73,7 +67,7 @@ public final class InferredStrategy implements Strategy {
         this.options = options;
         this.profile = profile;
         this.context = context;
-        completeSize = options.maxFaults();
+
         seeds = options.seeds().stream().distinct().toList();
         BitSet all = new BitSet();
         all.set(0, options.requests().size());
@@ -86,8 +80,10 @@ public final class InferredStrategy implements Strategy {
                 .setProfile(Profile.newBuilder()
                         .setSeed(seeds.get(concludedCount))
                         .setSpanCount(profile.countPlainSpans())
-                        .setPointCount(profile.pointCount())
-                        .setOffersProbes(true)));
+                        .addAllStateKeys(
+                                Objects.requireNonNull(profile.promises().stateKeys()))
+                        .addAllCheckKeys(
+                                Objects.requireNonNull(profile.promises().checkKeys()))));
         requestPlan();
     }
 
@@ -96,8 +92,12 @@ public final class InferredStrategy implements Strategy {
             Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs) {
         if (experiment.isProbe()) {
             lastRound = Math.max(lastRound, round);
-            boolean wasPredicted = judgement.outcome() == Outcome.PASS && observation.isEmpty();
-            observations.put(experiment.probeId(), wasPredicted ? AS_PREDICTED : observation);
+            if (judgement.outcome() != Outcome.PASS) {
+                context.requestHandover(new Handover.FailedModel(
+                        "no lineage can be inferred for the target, because a probe failed: " + judgement.reason()));
+                return;
+            }
+            observations.put(experiment.probeId(), observation);
             if (observations.size() == probeCount) {
                 publishObservations();
                 requestPlan();
@@ -159,7 +159,7 @@ public final class InferredStrategy implements Strategy {
                             options.requests().get(0),
                             FaultSet.EMPTY,
                             plan.getProbes().getFirstId() + index);
-                    context.requestExperiment(probe, Purpose.PROBE, 0, lastRound + 1);
+                    context.requestProbe(probe, plan.getProbes().getDigest(), lastRound + 1);
                 }
             }
             case MODEL_REQUEST_COUNT -> modelSearch = new ModelSearch(options, context, planNumber, plan);
@@ -174,12 +174,11 @@ public final class InferredStrategy implements Strategy {
         List<Cause> causes =
                 sets.getCausesList().stream().map(SolverCodec::decodeCause).toList();
         for (FailingSets.Entry entry : sets.getEntriesList()) {
-            context.reportFailingSet(
-                    seed,
-                    scopes.get(entry.getScope()),
-                    FaultSet.parse(entry.getFaultIdsList()),
-                    causes.get(entry.getCause()),
-                    lastRound);
+            BitSet requests = scopes.get(entry.getScope());
+            FaultSet faults = FaultSet.parse(entry.getFaultIdsList());
+            Cause cause = causes.get(entry.getCause());
+            modelCauses.put(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults), cause);
+            context.reportFailingSet(seed, requests, faults, cause, lastRound);
         }
     }
 
@@ -206,18 +205,9 @@ public final class InferredStrategy implements Strategy {
                 .filter(common -> !common.isEmpty())
                 .toList();
 
-        isNoisy |= conclusion.getNoisy();
-        hasConcludedGap |= !gaps.isEmpty();
-        completeSize = gaps.isEmpty() ? completeSize : Math.min(completeSize, conclusion.getCompleteSize());
-        concludedNotices.addAll(gaps);
-        if (!gaps.isEmpty() && conclusion.getCompleteSize() > 0) {
-            concludedNotices.add(
-                    "for the services that are not fully tested, runs of the whole system completed the search up to size "
-                            + conclusion.getCompleteSize());
-        }
         gaps = List.of();
         majorGaps = List.of();
-        counterNames.addAll(conclusion.getSummary().getCounterNamesList());
+
         if (++concludedCount < seeds.size()) {
             start();
         }
@@ -229,20 +219,19 @@ public final class InferredStrategy implements Strategy {
 
     @Override
     public int getCompleteSize() {
-        return concludedCount == seeds.size() ? completeSize : -1;
+        return concludedCount == seeds.size() ? options.maxFaults() : -1;
     }
 
     @Override
-    public boolean hasEndedIncomplete() {
-        return concludedCount == seeds.size() && hasConcludedGap;
+    public Cause refineCause(Experiment experiment, Cause traced) {
+        Cause known = modelCauses.get(experiment);
+        return known == null ? traced : traced.refine(known.service(), known.subject(), known.mechanism());
     }
 
     @Override
     public List<String> getNotices(boolean hasStopped) {
         // While the search runs, nearly every handler still has a gap. They matter if its budget ends it.
-        return Stream.concat(concludedNotices.stream(), (hasStopped ? gaps : majorGaps).stream())
-                .distinct()
-                .toList();
+        return hasStopped ? gaps : majorGaps;
     }
 
     @Override
@@ -259,16 +248,16 @@ public final class InferredStrategy implements Strategy {
 
     @Override
     public List<String> getPromises() {
-        List<String> promises = new ArrayList<>(List.of("determinism", "equal_inputs", "probed_durations"));
-        if (!counterNames.isEmpty()) {
-            promises.add(SHARED_STATE_PROMISE + String.join(", ", counterNames));
-        } else if (concludedCount == seeds.size() && !hasConcludedGap) {
-            // A handler that no model explains may have state.
-            promises.add("no_shared_state");
-        }
-        if (isNoisy) {
-            promises.add("averaged_delays");
-        }
+        List<String> promises = new ArrayList<>(List.of(
+                "determinism",
+                "equal_inputs",
+                "fixed_timing",
+                STATE_PROMISE
+                        + String.join(
+                                ", ", Objects.requireNonNull(profile.promises().stateKeys())),
+                CHECK_PROMISE
+                        + String.join(
+                                ", ", Objects.requireNonNull(profile.promises().checkKeys()))));
         if (!options.classBy().isEmpty()) {
             promises.add("class_by");
         }

@@ -1,7 +1,6 @@
 package org.ldfi.solver.inferred;
 
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,10 +10,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.FaultSet;
 import org.ldfi.model.Probe;
 import org.ldfi.model.TargetException;
 import org.ldfi.model.TraceNode;
@@ -26,23 +23,19 @@ import org.ldfi.solver.Task;
 import org.ldfi.solver.TaskResult;
 import org.ldfi.solver.inferred.learn.Learner;
 import org.ldfi.solver.inferred.learn.PreparedProbe;
-import org.ldfi.solver.inferred.learn.ProbeMethod;
 import org.ldfi.solver.inferred.proto.Delta;
-import org.ldfi.solver.inferred.proto.FailingSets;
 import org.ldfi.solver.inferred.proto.Job;
 import org.ldfi.solver.inferred.proto.Plan;
 
 /**
- * The worker's half of the search with inferred lineage. It advances its own learner as it merges the deltas. A task of an
- * earlier plan already has its result, so a late copy of one does nothing.
+ * The worker's half of the search with inferred lineage. It advances its own learner as it merges the deltas. It knows only
+ * the probes of its last plan.
  */
 public final class InferredWorker implements StrategyWorker {
     private final SearchOptions options;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
-    private final Map<Long, Learner> concludedLearners = new HashMap<>();
+
     private final Map<Integer, PreparedProbe> runningProbes = new ConcurrentHashMap<>();
-    /** By seed and fault set. The learner goes on changing while these sets are confirmed. */
-    private final Map<List<Object>, Cause> earlyCauses = new HashMap<>();
 
     private @Nullable Learner learner;
     private @Nullable SearchWorker modelWorker;
@@ -66,8 +59,7 @@ public final class InferredWorker implements StrategyWorker {
 
     private Delta advanceLearner(Delta delta) {
         if (delta.hasProfile()) {
-            learner = new Learner(
-                    options, delta.getProfile(), learner == null ? 1 : learner.getNextProbeId(), ProbeMethod::new);
+            learner = new Learner(options, delta.getProfile(), learner == null ? 1 : learner.getNextProbeId());
         }
         Learner current = Objects.requireNonNull(learner);
         delta.getObservations()
@@ -79,16 +71,8 @@ public final class InferredWorker implements StrategyWorker {
             runningProbes.clear();
             planNumber = delta.getNextPlan();
             plan = current.createPlan();
-            FailingSets early = plan.getEarlySets();
-            for (FailingSets.Entry entry : early.getEntriesList()) {
-                earlyCauses.putIfAbsent(
-                        List.of(plan.getSeed(), FaultSet.parse(entry.getFaultIdsList())),
-                        SolverCodec.decodeCause(early.getCauses(entry.getCause())));
-            }
             modelWorker =
                     plan.hasModelRequestCount() ? new SearchWorker(ModelSearch.createOptions(options, plan)) : null;
-        } else if (delta.hasSummary()) {
-            concludedLearners.put(plan.getSeed(), current);
         }
         return delta;
     }
@@ -101,7 +85,7 @@ public final class InferredWorker implements StrategyWorker {
     @Override
     public Probe createProbe(Experiment experiment) {
         return runLocked(lock.readLock(), () -> {
-            PreparedProbe probe = findProbe(experiment.probeId());
+            PreparedProbe probe = learner == null ? null : learner.prepareProbe(experiment.probeId());
             if (probe == null) {
                 return Probe.EMPTY;
             }
@@ -111,30 +95,20 @@ public final class InferredWorker implements StrategyWorker {
     }
 
     @Override
-    public ByteString reduceProbe(Experiment experiment, Probe probe, List<Evidence> traces) {
-        return runLocked(lock.readLock(), () -> {
-            PreparedProbe prepared = findProbe(experiment.probeId());
-            return prepared == null ? ByteString.EMPTY : prepared.reduceTraces(traces);
-        });
-    }
-
-    private @Nullable PreparedProbe findProbe(int probeId) {
-        PreparedProbe running = runningProbes.remove(probeId);
-        return running != null || learner == null || !learner.hasProbe(probeId)
-                ? running
-                : learner.prepareProbe(probeId);
+    public long getPlanDigest() {
+        return runLocked(lock.readLock(), () -> plan.getProbes().getDigest());
     }
 
     @Override
-    public @Nullable Cause findCause(Experiment experiment) {
-        lock.readLock().lock();
-        try {
-            Learner concluded = concludedLearners.get(experiment.seed());
-            Cause early = earlyCauses.get(List.of(experiment.seed(), experiment.faults()));
-            return early != null || concluded == null ? early : concluded.findCause(experiment);
-        } finally {
-            lock.readLock().unlock();
-        }
+    public ByteString reduceProbe(Experiment experiment, Probe probe, List<Evidence> traces) {
+        return runLocked(lock.readLock(), () -> {
+            PreparedProbe prepared = runningProbes.remove(experiment.probeId());
+            if (prepared == null && learner != null) {
+                prepared = learner.prepareProbe(experiment.probeId());
+            }
+            // An empty observation is not marked as answered.
+            return prepared == null ? ByteString.EMPTY : prepared.reduceTraces(traces);
+        });
     }
 
     @Override

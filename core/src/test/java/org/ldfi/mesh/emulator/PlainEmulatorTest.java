@@ -25,7 +25,7 @@ import org.ldfi.model.TargetException;
 
 class PlainEmulatorTest {
     @Test
-    void plainEvidenceHasTheSameOutcomeAndNothingButAttemptsAndHandlers() throws TargetException {
+    void plainEvidenceHasTheSameOutcomeAndNothingButAttemptsHandlersAndDeclaredCounters() throws TargetException {
         for (long seed = 0; seed < 300; seed++) {
             Mesh mesh = HostileMeshGenerator.generateMesh(seed, true);
             PlainEmulator plain = new PlainEmulator(mesh, seed % 2 == 0 ? 0 : 20);
@@ -62,7 +62,7 @@ class PlainEmulatorTest {
         String second = template.formatted(
                 "two",
                 "{call: store.get, name: b, timeout_ms: 9, attempts: 3, deadline_ms: 50},"
-                        + " {call: store.get, name: a, circuit_breaker: {counter: failures, threshold: 2}}");
+                        + " {call: store.get, name: a, map: {error: degraded}}");
         Experiment experiment = new Experiment(1, Request.EMPTY, FaultSet.EMPTY);
         assertThat(new PlainEmulator(MeshFile.parse(first, "first"), 0).run(experiment))
                 .isEqualTo(new PlainEmulator(MeshFile.parse(second, "second"), 0).run(experiment));
@@ -77,6 +77,14 @@ class PlainEmulatorTest {
             if (span.kind() instanceof SpanKind.Rpc rpc) {
                 assertThat(rpc).isEqualTo(SpanKind.Rpc.ofPlain(rpc.instance(), rpc.input()));
                 assertThat(rpc.input()).matches("[0-9a-f-]+");
+            } else if (span.kind() instanceof SpanKind.CounterAdd addition) {
+                assertThat(evidence.promises().stateKeys()).contains(addition.key());
+            } else if (span.kind() instanceof SpanKind.CounterTest test) {
+                assertThat(
+                                test.isFinal()
+                                        ? evidence.promises().checkKeys()
+                                        : evidence.promises().stateKeys())
+                        .contains(test.key());
             } else {
                 assertThat(span.kind()).isEqualTo(SpanKind.Internal.PLAIN);
                 assertThat(span.name()).isEqualTo(span.parent() == Span.NO_PARENT ? "run" : "handler");

@@ -14,6 +14,7 @@ import org.ldfi.model.Invocation;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Request;
 import org.ldfi.model.Response;
+import org.ldfi.model.SpanKind;
 import org.ldfi.model.Stub;
 import org.ldfi.model.TargetException;
 
@@ -98,7 +99,7 @@ class ProbeTest {
     }
 
     private List<String> runSession(Invocation... invocations) throws TargetException {
-        Probe probe = new Probe(1, List.of(Probe.Session.of(List.of(invocations))), Map.of());
+        Probe probe = new Probe(1, List.of(Probe.Session.of(List.of(invocations))));
         return plain.runProbe(probe).orElseThrow().stream()
                 .map(ProbeTest::formatSpans)
                 .toList();
@@ -109,6 +110,7 @@ class ProbeTest {
         return String.join(
                 ", ",
                 evidence.spans().stream()
+                        .filter(span -> span.kind() instanceof SpanKind.Rpc || span.kind() instanceof SpanKind.Internal)
                         .map(span -> span.name() + " " + (span.startMs() - originMs) + "-" + (span.endMs() - originMs)
                                 + " " + span.result())
                         .toList());

@@ -141,6 +141,11 @@ class JobBatchTest {
         public void clearFailingSets() {}
 
         @Override
+        public void requestProbe(Experiment probe, long planDigest, int round) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void withdrawConclusions(String reason) {
             throw new UnsupportedOperationException();
         }

@@ -15,7 +15,7 @@ record HandlerProgram(List<Statement> statements) {
     static final String DEGRADED = "degraded";
     static final String ERROR = "error";
 
-    private static final int SERVICE_COUNT = 5;
+    static final int SERVICE_COUNT = 5;
     private static final int FIRST_LEAF = 3;
     private static final List<String> FAILURES = List.of(Results.TIMEOUT, Results.UNAVAILABLE, ERROR, DEGRADED);
 
@@ -38,7 +38,7 @@ record HandlerProgram(List<Statement> statements) {
     /** Makes the {@code calls} in turn, until {@code exitCondition} holds after one. */
     record Loop(List<Call> calls, Condition exitCondition) implements Statement {}
 
-    /** Skips {@code call} if it has succeeded in an earlier execution. */
+    /** Skips {@code call} if a cached call of its service has succeeded before. */
     record Cached(Call call) implements Statement {}
 
     record If(Condition condition, Statement body) implements Statement {}

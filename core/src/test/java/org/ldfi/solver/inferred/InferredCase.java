@@ -14,11 +14,10 @@ import org.ldfi.solver.SearchOptions;
 
 /** One campaign with plain evidence and forced inference, on a hostile mesh or random programs, and under an adversarial schedule. */
 public final class InferredCase {
-    private static final int NOISE_PERCENT = 20;
 
     private InferredCase() {}
 
-    /** Every fourth case has noisy times, and every fifth has races or further kinds of fault. */
+    /** Every fifth case has races or further kinds of fault. */
     public static DifferentialCase generateCase(long seed) {
         DifferentialCase generated =
                 seed % 5 == 4 ? DifferentialCase.generateExtendedCase(3 * seed) : DifferentialCase.generateCase(seed);
@@ -28,7 +27,7 @@ public final class InferredCase {
     /** Returns the finished search, or throws an {@link AssertionError} if its complete sizes differ from the oracle's. */
     public static Search checkCase(long seed) {
         DifferentialCase generated = generateCase(seed);
-        Target target = new PlainEmulator(generated.mesh(), seed % 4 == 3 ? NOISE_PERCENT : 0);
+        Target target = new PlainEmulator(generated.mesh(), 0);
 
         return checkTarget(
                 target,

@@ -2,9 +2,7 @@ package org.ldfi.solver.inferred;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -18,8 +16,7 @@ import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
-import org.ldfi.model.Invocation;
-import org.ldfi.model.Probe;
+import org.ldfi.model.Promises;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
 import org.ldfi.model.Target;
@@ -53,14 +50,14 @@ class InferredSearchTest {
     }
 
     @Test
-    void noisyTimesAndSharedStateGiveTheExactSets() throws InterruptedException {
+    void sharedStateGivesTheExactSets() throws InterruptedException {
         Mesh mesh = ExampleFiles.readMesh("playback-small");
-        Search search = runSearch(mesh, new PlainEmulator(mesh, 20), 3, Search.UNLIMITED_EXPERIMENTS);
+        Search search = runSearch(mesh, new PlainEmulator(mesh, 0), 3, Search.UNLIMITED_EXPERIMENTS);
         assertThat(search.getStatus()).as("%s", search.getNotices()).isEqualTo(Search.Status.COMPLETE);
         assertThat(search.getMode()).isEqualTo(SearchOptions.Mode.INFERRED);
         assertThat(listSets(search)).isEqualTo(ExampleFiles.readExpectedSets("playback-small", 3));
         assertThat(search.getFindings()).hasSize(9);
-        assertThat(search.getPromises()).anyMatch(promise -> promise.contains("gate retries"));
+        assertThat(search.getPromises()).anyMatch(promise -> promise.startsWith(InferredStrategy.STATE_PROMISE));
     }
 
     @Test
@@ -94,12 +91,12 @@ class InferredSearchTest {
         assertThat(listSets(search)).hasSize(12 * 11 / 2);
         assertThat(SearchWorker.listSummaries(search.getOptions(), search.getDeltas(0, search.getLineageVersion()))
                         .toString())
-                .contains("returns error if at least 4 of (");
+                .contains("It returns error if at least 4 of ");
     }
 
     @Test
-    void handlerThatNoModelExplainsLeavesALargeTargetIncomplete() throws InterruptedException {
-        String calls = IntStream.range(0, 30)
+    void handlerThatNoModelExplainsHandsOverToTheWholeRunSearch() throws InterruptedException {
+        String calls = IntStream.range(0, 8)
                 .mapToObj(row -> "{call: rows.get, name: row-" + row + ", map: {timeout: ok, unavailable: ok}}")
                 .collect(Collectors.joining(", "));
         Mesh mesh = createMesh(
@@ -108,15 +105,15 @@ class InferredSearchTest {
                 "rows: {replicas: 30, endpoints: {get: {}}}, hedger: {endpoints: {get: {steps: ["
                         + "{call: rows.get, attempts: 3, hedge_delay_ms: 5, timeout_ms: 20}]}}}");
         Search search = runSearch(mesh, new PlainEmulator(mesh, 0), 3, Search.UNLIMITED_EXPERIMENTS);
-        assertThat(search.getStatus()).isEqualTo(Search.Status.UNTESTED);
-        assertThat(search.getCompleteSize()).isEqualTo(2);
-        assertThat(search.getNotices()).anyMatch(notice -> notice.startsWith("hedger is not fully tested"));
+        assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
+        assertThat(search.getMode()).isEqualTo(SearchOptions.Mode.WHOLE_RUN);
+        assertThat(search.getNotices()).anyMatch(notice -> notice.contains("because of hedger: "));
         assertThat(listSets(search)).contains(FaultSet.parse(List.of("drop-request:front.get@1/vital@1")));
     }
 
     @Test
-    void spansThatAnOptionalCallLosesAreNotTakenForAPass() throws InterruptedException {
-        String calls = IntStream.range(0, JOIN_WIDTH)
+    void targetThatDeclaresNoPromisesGetsTheWholeRunSearch() throws InterruptedException {
+        String calls = IntStream.range(0, 8)
                 .mapToObj(row ->
                         "{call: rows.get, name: row-" + row + ", timeout_ms: 9, map: {timeout: ok, unavailable: ok}}, ")
                 .collect(Collectors.joining());
@@ -127,28 +124,22 @@ class InferredSearchTest {
         Target target = new Target() {
             @Override
             public Evidence run(Experiment experiment) throws TargetException {
-                return loseUnexportedSpan(emulator.run(experiment));
+                return loseUnexportedSpan(emulator.run(experiment)).withPromises(Promises.NONE);
             }
 
             @Override
             public boolean offersProbes() {
                 return true;
             }
-
-            @Override
-            public Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {
-                Iterator<Invocation> invocations = probe.listTracedInvocations().iterator();
-                return emulator.runProbe(probe)
-                        .map(traces -> traces.stream()
-                                .map(trace -> invocations.next().mode() == Invocation.Mode.WHOLE_RUN
-                                        ? loseUnexportedSpan(trace)
-                                        : trace)
-                                .toList());
-            }
         };
 
         Search search = runSearch(mesh, target, 3, Search.UNLIMITED_EXPERIMENTS);
 
+        assertThat(search.getNotices())
+                .singleElement()
+                .asString()
+                .contains("does not declare these promises: equal_inputs, fixed_timing, state, check");
+        assertThat(search.getPromises()).containsExactly("determinism");
         assertThat(listSets(search))
                 .contains(FaultSet.parse(IntStream.rangeClosed(1, 3)
                         .mapToObj(number -> "drop-request:front.get@1/collector.get@" + number)
@@ -202,11 +193,11 @@ class InferredSearchTest {
                 """.formatted(steps, otherServices), "mesh");
     }
 
-    /** Uses the default search, which must choose inference by itself. */
     static Search runSearch(Mesh mesh, Target target, int maxFaults, long maxExperiments) throws InterruptedException {
         SearchOptions options = new OptionsBuilder(mesh.requests().subList(0, 1), maxFaults)
                 .setWorkerCount(4)
                 .setAuditCount(20)
+                .setMode(SearchOptions.Mode.INFERRED)
                 .build();
         Search search = new Search(options, maxExperiments);
         new ParallelCampaign(search, () -> target, 1).runToEnd(ParallelCampaign.Schedule.FREE_RUNNING, 4, unused -> {});

@@ -1,15 +1,19 @@
 package org.ldfi.solver.inferred;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -17,6 +21,7 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Probe;
+import org.ldfi.model.Promises;
 import org.ldfi.model.Request;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
@@ -27,15 +32,47 @@ import org.ldfi.solver.inferred.HandlerProgram.Call;
 import org.ldfi.solver.inferred.HandlerProgram.Condition;
 import org.ldfi.solver.inferred.HandlerProgram.Statement;
 
-/** Interprets {@link HandlerProgram}s in virtual time, with plain evidence and probes. */
-record ProgramTarget(List<HandlerProgram> programs) implements Target {
+/**
+ * Interprets {@link HandlerProgram}s in virtual time, with plain evidence, probes and all promises.
+ *
+ * @param countsExecutions whether each execution adds to a counter of its service
+ * @param countsFailures whether each failed call does
+ */
+record ProgramTarget(List<HandlerProgram> programs, boolean countsExecutions, boolean countsFailures, CheckTable check)
+        implements Target {
     private static final long LATENCY_MS = 1;
 
-    /** Draws systems until one passes without faults. With every third {@code seed}, its services may have state. */
+    /** The final check tells the counts of each key apart up to this. */
+    private static final int MAX_CHECKED_COUNT = 3;
+
+    /** A final check that is any function of the counts of {@code keys}. Those are the digits of an index into {@code failures}. */
+    record CheckTable(List<String> keys, BitSet failures) {
+        static CheckTable drawTable(SplittableRandom random) {
+            List<String> keys = random.ints(1, HandlerProgram.SERVICE_COUNT)
+                    .distinct()
+                    .limit(random.nextInt(1, 4))
+                    .mapToObj(service -> service + "executions")
+                    .toList();
+            BitSet failures = new BitSet();
+            double share = random.nextDouble(0.02, 0.4);
+            for (int index = 0; index < Math.pow(MAX_CHECKED_COUNT + 1, keys.size()); index++) {
+                failures.set(index, random.nextDouble() < share);
+            }
+            return new CheckTable(keys, failures);
+        }
+    }
+
+    /** Draws systems until one passes without faults. Two seeds of three get a final check, and one has services that read state. */
     static ProgramTarget generateTarget(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         Experiment faultFree = new Experiment(1, Request.EMPTY, FaultSet.EMPTY);
-        return Stream.generate(() -> new ProgramTarget(HandlerProgram.generateSystem(random, seed % 3 == 0)))
+        boolean readsState = seed % 3 == 0;
+        boolean hasCheck = seed % 3 < 2;
+        return Stream.generate(() -> new ProgramTarget(
+                        HandlerProgram.generateSystem(random, readsState),
+                        hasCheck,
+                        readsState,
+                        hasCheck ? CheckTable.drawTable(random) : new CheckTable(List.of(), new BitSet())))
                 .filter(target -> Boolean.TRUE.equals(target.run(faultFree).passed()))
                 .findFirst()
                 .orElseThrow();
@@ -44,7 +81,11 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
     @Override
     public Evidence run(Experiment experiment) {
         Invocation invocation = Invocation.ofWholeRun(experiment.request(), experiment.faults(), Map.of());
-        return new Session(programs).runInvocations(List.of(invocation)).get(0);
+        List<String> stateKeys = IntStream.range(0, programs.size())
+                .boxed()
+                .flatMap(service -> Stream.of(service + "executions", service + "failures", service + "cache"))
+                .toList();
+        return new Run(this, null).runInvocation(invocation).withPromises(Promises.of(stateKeys, check.keys()));
     }
 
     @Override
@@ -55,7 +96,8 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
     @Override
     public Optional<List<Evidence>> runProbe(Probe probe) {
         return Optional.of(probe.sessions().stream()
-                .flatMap(session -> new Session(programs).runInvocations(session.invocations()).stream())
+                .map(session -> new Run(this, session.trueTests())
+                        .runInvocation(session.invocations().get(0)))
                 .toList());
     }
 
@@ -83,38 +125,28 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
         }
     }
 
-    private static final class Session {
-        private final List<HandlerProgram> programs;
+    private static final class Run {
+        private final ProgramTarget target;
+        private final @Nullable Set<String> trueTests;
         private final PriorityQueue<Event> events =
                 new PriorityQueue<>(Comparator.comparingLong(Event::timeMs).thenComparingInt(Event::sequenceNumber));
         private final Map<String, List<Long>> writeTimesByKey = new HashMap<>();
         private int eventCount;
         private long nowMs;
 
-        Session(List<HandlerProgram> programs) {
-            this.programs = programs;
+        Run(ProgramTarget target, @Nullable Set<String> trueTests) {
+            this.target = target;
+            this.trueTests = trueTests;
         }
 
-        List<Evidence> runInvocations(List<Invocation> invocations) {
-            List<Node> roots = new ArrayList<>();
-            long delayMs = 0;
-            for (Invocation invocation : invocations) {
-                if (invocation.overlapMs() == Invocation.AFTER_PREVIOUS) {
-                    runEvents();
-                    delayMs = 1;
-                } else {
-                    delayMs += invocation.overlapMs();
-                }
-                Invocation.Callee callee = invocation.callee();
-                scheduleAction(delayMs, () -> {
-                    Execution root = new Execution(invocation, callee == null ? "0?0" : callee.input(), "", () -> {});
-                    if (invocation.isTraced()) {
-                        roots.add(root.node);
-                    }
-                });
-            }
+        Evidence runInvocation(Invocation invocation) {
+            Invocation.Callee callee = invocation.callee();
+            Execution root = new Execution(invocation, callee == null ? "0?0" : callee.input(), "", () -> {});
             runEvents();
-            return roots.stream().map(Session::createEvidence).toList();
+            if (invocation.mode() == Invocation.Mode.WHOLE_RUN && root.node.result.equals(Results.PASS)) {
+                root.runFinalCheck();
+            }
+            return createEvidence(root.node);
         }
 
         private static Evidence createEvidence(Node root) {
@@ -155,20 +187,22 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
                 this.argument = Integer.parseInt(input.substring(input.indexOf('?') + 1));
                 this.pathPrefix = pathPrefix;
                 this.onReturn = onReturn;
-                incrementCounter("executions");
+                if (target.countsExecutions()) {
+                    incrementCounter("execution", "executions");
+                }
                 scheduleAction(1, () -> runStatements(0));
             }
 
             private void runStatements(int index) {
-                List<Statement> statements = programs.get(service).statements();
+                List<Statement> statements = target.programs().get(service).statements();
                 if (index == statements.size()) {
                     returnResult(HandlerProgram.OK);
                 } else {
-                    runStatement(statements.get(index), () -> runStatements(index + 1));
+                    runStatement(statements.get(index), "if-" + index, () -> runStatements(index + 1));
                 }
             }
 
-            private void runStatement(Statement statement, Runnable next) {
+            private void runStatement(Statement statement, String position, Runnable next) {
                 if (statement instanceof Call call) {
                     runCall(call, 1, next);
                 } else if (statement instanceof HandlerProgram.Parallel parallel) {
@@ -186,8 +220,9 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
                     runLoop(loop, 0, next);
                 } else if (statement instanceof HandlerProgram.Cached cached) {
                     runCached(cached.call(), next);
-                } else if (statement instanceof HandlerProgram.If branch && evaluateCondition(branch.condition())) {
-                    runStatement(branch.body(), next);
+                } else if (statement instanceof HandlerProgram.If branch
+                        && evaluateCondition(position, branch.condition())) {
+                    runStatement(branch.body(), position + "-body", next);
                 } else if (statement instanceof HandlerProgram.Sleep sleep) {
                     scheduleAction(sleep.durationMs(), next);
                 } else if (statement instanceof HandlerProgram.Return exit) {
@@ -199,7 +234,9 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
 
             private void runLoop(HandlerProgram.Loop loop, int index, Runnable next) {
                 runCall(loop.calls().get(index), 1, () -> {
-                    if (index + 1 == loop.calls().size() || evaluateCondition(loop.exitCondition())) {
+                    if (index + 1 == loop.calls().size()
+                            || evaluateCondition(
+                                    "after-" + loop.calls().get(index).name(), loop.exitCondition())) {
                         next.run();
                     } else {
                         runLoop(loop, index + 1, next);
@@ -208,13 +245,13 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
             }
 
             private void runCached(Call call, Runnable next) {
-                if (readCounter(call.name()) > 0) {
+                if (testCounter("cached-" + call.name(), service + "cache", 1, false)) {
                     next.run();
                     return;
                 }
                 runCall(call, 1, () -> {
                     if (!hasLastCallFailed) {
-                        incrementCounter(call.name());
+                        incrementCounter("store-" + call.name(), "cache");
                     }
                     next.run();
                 });
@@ -231,7 +268,9 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
                     hasLastCallFailed = !result.equals(HandlerProgram.OK);
                     if (hasLastCallFailed) {
                         failureCount++;
-                        incrementCounter("failures");
+                        if (target.countsFailures()) {
+                            incrementCounter("failed-" + call.name(), "failures");
+                        }
                     } else {
                         successCount++;
                     }
@@ -289,34 +328,68 @@ record ProgramTarget(List<HandlerProgram> programs) implements Target {
                 onReturn.run();
             }
 
-            private boolean evaluateCondition(Condition condition) {
-                long value = switch (condition.variable()) {
-                    case FAILURE_COUNT -> failureCount;
-                    case SUCCESS_COUNT -> successCount;
-                    case TIMEOUT_COUNT -> timeoutCount;
-                    case LAST_CALL_FAILED -> hasLastCallFailed ? 1 : 0;
-                    case ARGUMENT -> argument;
-                    case SERVICE_FAILURE_COUNT -> readCounter("failures");
-                    case SERVICE_EXECUTION_COUNT -> readCounter("executions");
+            private boolean evaluateCondition(String position, Condition condition) {
+                return isAtLeast(position, condition.variable(), condition.value())
+                        && !(condition.isExact() && isAtLeast(position, condition.variable(), condition.value() + 1));
+            }
+
+            private boolean isAtLeast(String position, HandlerProgram.Variable variable, int value) {
+                return switch (variable) {
+                    case FAILURE_COUNT -> failureCount >= value;
+                    case SUCCESS_COUNT -> successCount >= value;
+                    case TIMEOUT_COUNT -> timeoutCount >= value;
+                    case LAST_CALL_FAILED -> (hasLastCallFailed ? 1 : 0) >= value;
+                    case ARGUMENT -> argument >= value;
+                    case SERVICE_FAILURE_COUNT ->
+                        testCounter(position + "-" + value, service + "failures", value, false);
+                    case SERVICE_EXECUTION_COUNT ->
+                        testCounter(position + "-" + value, service + "executions", value, false);
                 };
-                return condition.isExact() ? value == condition.value() : value >= condition.value();
+            }
+
+            void runFinalCheck() {
+                int index = 0;
+                for (String key : target.check().keys()) {
+                    int count = 0;
+                    while (count < MAX_CHECKED_COUNT && testCounter(key + "-" + count, key, count + 1, true)) {
+                        count++;
+                    }
+                    index = index * (MAX_CHECKED_COUNT + 1) + count;
+                }
+                node.result = target.check().failures().get(index) ? Results.FAIL : Results.PASS;
             }
 
             private boolean hasFault(FaultKind kind, String subject) {
                 return invocation.faults().contains(new Fault(kind, subject));
             }
 
-            private void incrementCounter(String name) {
+            private void incrementCounter(String spanName, String name) {
                 writeTimesByKey
                         .computeIfAbsent(service + name, key -> new ArrayList<>())
                         .add(nowMs);
+                addAccess(spanName, new SpanKind.CounterAdd(service + name), nowMs, Results.OK);
             }
 
-            /** A read sees only the writes of earlier milliseconds. */
-            private long readCounter(String name) {
-                return writeTimesByKey.getOrDefault(service + name, List.of()).stream()
-                        .filter(timeMs -> timeMs < nowMs)
+            /** A test sees only the writes of earlier milliseconds, unless it {@code isFinal}. */
+            private boolean testCounter(String spanName, String key, int atLeast, boolean isFinal) {
+                long count = writeTimesByKey.getOrDefault(key, List.of()).stream()
+                        .filter(timeMs -> isFinal || timeMs < nowMs)
                         .count();
+                boolean isTrue =
+                        trueTests != null && pathPrefix.isEmpty() ? trueTests.contains(spanName) : count >= atLeast;
+                addAccess(
+                        spanName,
+                        new SpanKind.CounterTest(key, atLeast, isFinal),
+                        isFinal ? node.endMs : nowMs,
+                        String.valueOf(isTrue));
+                return isTrue;
+            }
+
+            private void addAccess(String spanName, SpanKind kind, long timeMs, String result) {
+                Node access = new Node(spanName, kind, timeMs);
+                access.endMs = timeMs;
+                access.result = result;
+                node.children.add(access);
             }
         }
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.LimitExceededException;
+import org.ldfi.model.Promises;
 import org.ldfi.model.Span;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -65,6 +66,7 @@ public final class EvidenceReader {
     private static Answer readAnswer(JsonParser json, @Nullable Long defaultId) throws MalformedAnswerException {
         Long id = defaultId;
         boolean offersProbes = false;
+        Promises promises = Promises.NONE;
         List<Evidence> traces = List.of();
         List<String> missingFields = new ArrayList<>();
         Boolean passed = null;
@@ -85,6 +87,7 @@ public final class EvidenceReader {
                 case "attributes_traced" -> attributesTraced = readBoolean(json, field);
                 case "spans" -> spans = readSpans(json, missingFields);
                 case "probes" -> offersProbes = readBoolean(json, field);
+                case "promises" -> promises = readPromises(json);
                 case "traces" -> traces = readTraces(json);
                 default -> json.skipChildren();
             }
@@ -94,9 +97,28 @@ public final class EvidenceReader {
         }
         return new Answer(
                 requireField(id, "id"),
-                new Evidence(passed, reason, version, structured, attributesTraced, spans, nondeterminism),
+                new Evidence(
+                        passed, reason, version, structured, attributesTraced, spans, nondeterminism, null, promises),
                 offersProbes && !structured,
                 traces);
+    }
+
+    private static Promises readPromises(JsonParser json) throws MalformedAnswerException {
+        expectToken(json, JsonToken.START_OBJECT, "promises", "an object");
+        boolean equalInputs = false;
+        boolean fixedTiming = false;
+        List<String> stateKeys = null;
+        List<String> checkKeys = null;
+        for (String field = readFieldName(json); field != null; field = readFieldName(json)) {
+            switch (field) {
+                case "equal_inputs" -> equalInputs = readBoolean(json, field);
+                case "fixed_timing" -> fixedTiming = readBoolean(json, field);
+                case "state" -> stateKeys = JsonValues.readStrings(json, field);
+                case "check" -> checkKeys = JsonValues.readStrings(json, field);
+                default -> json.skipChildren();
+            }
+        }
+        return new Promises(equalInputs, fixedTiming, stateKeys, checkKeys);
     }
 
     private static List<Evidence> readTraces(JsonParser json) throws MalformedAnswerException {

@@ -2,7 +2,10 @@ package org.ldfi.targets.external;
 
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Response;
@@ -20,14 +23,14 @@ final class ProbeWriter {
             json.writeArrayPropertyStart("sessions");
             for (Probe.Session session : probe.sessions()) {
                 json.writeStartArray();
-                session.invocations().forEach(invocation -> writeInvocation(json, invocation));
+                session.invocations().forEach(invocation -> writeInvocation(json, invocation, session.trueTests()));
                 json.writeEndArray();
             }
             json.writeEndArray().writeEndObject();
         });
     }
 
-    private static void writeInvocation(JsonGenerator json, Invocation invocation) {
+    private static void writeInvocation(JsonGenerator json, Invocation invocation, @Nullable Set<String> trueTests) {
         json.writeStartObject().writeStringProperty("mode", formatLabel(invocation.mode()));
         EvidenceWriter.writeRequestAndFaults(json, invocation.request(), invocation.faults());
         Invocation.Callee callee = invocation.callee();
@@ -36,8 +39,10 @@ final class ProbeWriter {
             json.writeStringProperty("instance", callee.instance()).writeStringProperty("input", callee.input());
             json.writeEndObject();
         }
-        if (invocation.overlapMs() != Invocation.AFTER_PREVIOUS) {
-            json.writeNumberProperty("overlap_ms", invocation.overlapMs());
+        if (trueTests != null) {
+            json.writeArrayPropertyStart("true_tests");
+            new TreeSet<>(trueTests).forEach(json::writeString);
+            json.writeEndArray();
         }
         Map<String, Stub> stubs = new TreeMap<>(invocation.callStubs());
         stubs.putAll(invocation.stubs());

@@ -49,16 +49,10 @@ record Choice(Stub stub, String value, boolean isNormal, Cost cost, IntToLongFun
                         count -> Math.min(step.timeoutMs(), roundTripMs + callee.maxDurationsMs[count])));
             }
         }
-        // One fault stands for the mid-run crashes of the instance. They exclude no normal result, which may come
-        // first.
-        BitSet refusals = plan.internFaults(new Fault(FaultKind.CRASH_DURING, instance));
-        refusals.or(crashes);
-        if (!refusals.isEmpty()) {
-            choices.add(createChoice(Stub.REFUSAL, false, Cost.ofShared(refusals, 1), count -> roundTripMs));
+        if (!crashes.isEmpty()) {
+            choices.add(createChoice(Stub.REFUSAL, false, Cost.ofShared(crashes, 1), count -> roundTripMs));
         }
-        if (plan.hasKind(FaultKind.ERROR)) {
-            choices.add(createChoice(Stub.ERROR, false, Cost.ONE_DROP, count -> roundTripMs));
-        }
+
         Cost timeoutCost = Cost.ONE_DROP;
         if (!partitions.isEmpty()) {
             timeoutCost = timeoutCost.unionCost(Cost.ofShared(partitions, 1));
@@ -71,7 +65,7 @@ record Choice(Stub stub, String value, boolean isNormal, Cost cost, IntToLongFun
             }
         }
         choices.add(createChoice(Stub.DROP, false, timeoutCost, count -> step.timeoutMs()));
-        sharedFaults.or(refusals);
+        sharedFaults.or(crashes);
         sharedFaults.or(partitions);
         sharedFaults.or(callee.sharedFaults);
         return choices;

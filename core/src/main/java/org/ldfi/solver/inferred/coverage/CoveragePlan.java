@@ -20,11 +20,6 @@ import org.ldfi.solver.inferred.model.SiteDigests;
 
 /** Enumerates combinations from the callees upward. It remembers its results by the digests of the sites. */
 public final class CoveragePlan {
-    /** A list that completes nothing may have this fraction of the limit. */
-    private static final int TRUNCATED_LIST_DIVISOR = 8;
-
-    private static final int UNLIMITED = Integer.MAX_VALUE;
-
     private final int maxFaults;
     private final List<FaultKind> kinds;
     private final int maxCombinationCount;
@@ -33,16 +28,8 @@ public final class CoveragePlan {
     private final Map<Long, Combinations> combinationsBySites = new ConcurrentHashMap<>();
     private SiteDigests digests = new SiteDigests();
 
-    /**
-     * The combinations of one handler.
-     *
-     * @param maxDeviationCount if there are more than the limit, {@code list} holds only those with at most this many deviations
-     */
-    public record Combinations(List<Combination> list, int maxDeviationCount) {
-        public boolean isTruncated() {
-            return maxDeviationCount != UNLIMITED;
-        }
-    }
+    /** The combinations of one handler. If there are more than the limit, it {@code isTruncated} and {@code list} is empty. */
+    public record Combinations(List<Combination> list, boolean isTruncated) {}
 
     public CoveragePlan(int maxFaults, List<FaultKind> kinds, int maxCombinationCount) {
         this.maxFaults = maxFaults;
@@ -90,43 +77,23 @@ public final class CoveragePlan {
             if (seenDigests.add(digests.getDigest(site))) {
                 summaries.put(
                         digests.getDigest(site),
-                        new Enumeration(this, site, UNLIMITED, combinations::add).enumerateCombinations());
+                        new Enumeration(this, site, combinations::add).enumerateCombinations());
                 if (combinations.size() > maxCombinationCount) {
-                    return enumerateFewDeviations(sites);
+                    return new Combinations(List.of(), true);
                 }
             }
         }
-        return new Combinations(new ArrayList<>(combinations), UNLIMITED);
-    }
-
-    /** Lists the combinations with up to k deviations, or with fewer if those are too many. */
-    private Combinations enumerateFewDeviations(List<Site> sites) {
-        Combinations largest = new Combinations(List.of(Combination.NORMAL), 0);
-        for (int count = 1; count <= maxFaults; count++) {
-            Set<Combination> combinations = new ObjectLinkedOpenHashSet<>();
-            for (Site site : sites) {
-                new Enumeration(this, site, count, combinations::add).enumerateCombinations();
-                if (combinations.size() > maxCombinationCount / TRUNCATED_LIST_DIVISOR) {
-                    return largest;
-                }
-            }
-            largest = new Combinations(new ArrayList<>(combinations), count);
-        }
-        return largest;
+        return new Combinations(new ArrayList<>(combinations), false);
     }
 
     SiteSummary getSummary(Site site) {
         long digest = digests.getDigest(site);
         SiteSummary summary = summaries.get(digest);
         if (summary == null) {
-            summary = new Enumeration(this, site, UNLIMITED, combination -> {}).enumerateCombinations();
+            summary = new Enumeration(this, site, combination -> {}).enumerateCombinations();
             summaries.put(digest, summary);
         }
         return summary;
-    }
-
-    boolean hasKind(FaultKind kind) {
-        return kinds.contains(kind);
     }
 
     int getMaxFaults() {

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Results;
 import org.ldfi.model.Stub;
+import org.ldfi.solver.inferred.model.Access;
 import org.ldfi.solver.inferred.model.Decision;
 import org.ldfi.solver.inferred.model.Digests;
 import org.ldfi.solver.inferred.model.HandlerModel;
@@ -17,26 +19,26 @@ import org.ldfi.solver.inferred.model.Step;
 import org.ldfi.solver.inferred.model.Values;
 
 /**
- * Walks every path through one site's model whose cost is at most k. It errs on the side of more combinations: a gate may be
- * closed at no cost, because faults in other handlers can close it.
+ * Walks every path through one site's model whose cost is at most k. It errs on the side of more combinations: a counter test may
+ * have either result at no cost, because faults in other handlers change its counter.
  */
 final class Enumeration {
     private final CoveragePlan plan;
     private final Site site;
-    private final int maxDeviationCount;
+
     private final HandlerModel model;
     private final List<Node> nodes;
     private final Consumer<Combination> sink;
     private final SiteSummary summary;
     private final List<Map<String, List<Choice>>> choicesByFeature = new ArrayList<>();
-    /** For each step on the current path, its delay and how it ends. */
+    /** For each step and access on the current path, its delay. For each step, how it ends. */
     private final long[] delaysMs;
 
     private final @Nullable Choice[] chosen;
     private int combinationCount;
 
-    Enumeration(CoveragePlan plan, Site site, int maxDeviationCount, Consumer<Combination> sink) {
-        this.maxDeviationCount = maxDeviationCount;
+    Enumeration(CoveragePlan plan, Site site, Consumer<Combination> sink) {
+
         this.plan = plan;
         this.site = site;
         this.sink = sink;
@@ -53,7 +55,7 @@ final class Enumeration {
     }
 
     SiteSummary enumerateCombinations() {
-        visitNode(0, new String[model.getFeatureCount() + 1], Cost.FREE, Combination.NORMAL);
+        visitNode(0, new String[model.getFeatureCount()], Cost.FREE, Combination.NORMAL);
         if (isTruncated()) {
             model.getResult().streamActions().forEach(action -> summary.costsByValue.put(action.subject(), Cost.FREE));
             Arrays.fill(summary.maxDurationsMs, Integer.MAX_VALUE);
@@ -67,25 +69,35 @@ final class Enumeration {
     }
 
     private void visitNode(int index, String[] features, Cost cost, Combination combination) {
-        if (isTruncated() || combination.countDeviations() > maxDeviationCount) {
+        if (isTruncated()) {
             return;
         }
         if (index == nodes.size()) {
-            visitResultGate(features, cost, combination);
+            acceptCombination(features, cost, combination);
         } else if (nodes.get(index) instanceof Node.Call call) {
             visitStep(index, call, 0, Values.ABSENT, features, cost, combination);
+        } else if (nodes.get(index) instanceof Node.Accesses group) {
+            visitAccess(group.accesses(), 0, features, combination, next -> visitNode(index + 1, features, cost, next));
         } else {
             visitDeadline(index, (Node.Deadline) nodes.get(index), features, cost, combination);
         }
     }
 
-    private void visitResultGate(String[] features, Cost cost, Combination combination) {
-        int feature = model.getFeatureCount();
-        features[feature] = Values.OPEN;
-        acceptCombination(features, cost, combination);
-        if (site.getHandler().getState().findResultGate() != null) {
-            features[feature] = Values.CLOSED;
-            acceptCombination(features, cost, extendCombination(combination, feature, null, 0));
+    private void visitAccess(
+            List<Access> accesses, int index, String[] features, Combination combination, Consumer<Combination> onEnd) {
+        if (index == accesses.size()) {
+            onEnd.accept(combination);
+            return;
+        }
+        Access access = accesses.get(index);
+        Decision.Action action = access.decision().chooseAction(features);
+        delaysMs[access.feature()] = action.delayMs();
+        features[access.feature()] = action.isSkip() ? Values.ABSENT : Results.FALSE;
+        visitAccess(accesses, index + 1, features, combination, onEnd);
+        if (access.isTest() && !action.isSkip() && !isTruncated()) {
+            features[access.feature()] = Results.TRUE;
+            visitAccess(
+                    accesses, index + 1, features, extendCombination(combination, access.feature(), null, 0), onEnd);
         }
     }
 
@@ -116,12 +128,12 @@ final class Enumeration {
         Decision.Action action =
                 step == null ? Decision.Action.SKIP : step.decision().chooseAction(features);
         if (step == null || action.isSkip()) {
-            endCall(call, call.from() + stepIndex, lastValue, features);
+            endCall(call, step == null ? call.getFeature() : step.feature(), lastValue, features);
             visitNode(index + 1, features, cost, combination);
             return;
         }
         int feature = step.feature();
-        for (Choice choice : step.isAlwaysDenied() ? List.<Choice>of() : getChoices(step, action.subject())) {
+        for (Choice choice : getChoices(step, action.subject())) {
             Cost combined = cost.combineCost(choice.cost(), plan.getMaxFaults());
             if (combined != null) {
                 features[feature] = choice.value();
@@ -130,14 +142,13 @@ final class Enumeration {
                 Combination next = choice.isNormal()
                         ? combination
                         : extendCombination(combination, feature, choice.stub(), choice.digest());
-                visitStep(index, call, stepIndex + 1, choice.value(), features, combined, next);
+                visitAccess(
+                        step.accesses(),
+                        0,
+                        features,
+                        next,
+                        last -> visitStep(index, call, stepIndex + 1, choice.value(), features, combined, last));
             }
-        }
-        if (site.getHandler().getState().findGate(step) != null) {
-            endCall(call, feature, step.isRetry() ? lastValue : Values.DENIED, features);
-            features[feature] = Values.DENIED;
-            delaysMs[feature] = action.delayMs();
-            visitNode(index + 1, features, cost, extendCombination(combination, feature, null, 0));
         }
     }
 
@@ -164,11 +175,14 @@ final class Enumeration {
 
     private void acceptCombination(String[] features, Cost cost, Combination combination) {
         combinationCount++;
-        int attemptCount = 0;
+        int spanCount = 0;
         for (Choice choice : chosen) {
-            attemptCount += choice == null ? 0 : 1;
+            spanCount += choice == null ? 0 : 1;
         }
-        sink.accept(combination.withAttemptCount(attemptCount));
+        for (Access access : model.getAccesses()) {
+            spanCount += features[access.feature()].equals(Values.ABSENT) ? 0 : 1;
+        }
+        sink.accept(combination.withSpanCount(spanCount));
         Decision.Action action = model.getResult().chooseAction(features);
         summary.costsByValue.merge(action.subject(), cost, Cost::unionCost);
         Node body = model.getBody();

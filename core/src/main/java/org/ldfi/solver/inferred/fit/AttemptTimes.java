@@ -6,19 +6,18 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Results;
 import org.ldfi.model.Stub;
-import org.ldfi.solver.inferred.model.Timing;
 import org.ldfi.solver.inferred.model.Trace;
 
 /** Measures the round trips and timeouts of the attempts in {@code rows}. */
-record AttemptTimes(List<Row> rows, Timing timing) {
+record AttemptTimes(List<Row> rows) {
     Estimate measureRoundTrip(Shape.Call call) {
-        Estimate roundTrip = new Estimate(timing);
+        Estimate roundTrip = new Estimate();
         for (Row row : rows) {
             for (String name : call.attemptNames()) {
                 Trace.Attempt attempt = row.trace().findAttempt(name);
                 Stub stub = row.invocation().findStub(CallSequence.removePosition(name));
                 if (attempt != null && stub != null && !attempt.value().equals(Results.TIMEOUT)) {
-                    roundTrip.addSample(attempt.endMs() - attempt.startMs() - stub.delayMs(), row);
+                    roundTrip.addSample(attempt.endMs() - attempt.startMs() - stub.delayMs());
                 }
             }
         }
@@ -44,12 +43,12 @@ record AttemptTimes(List<Row> rows, Timing timing) {
     }
 
     private long measureTimeout(Function<Trace, Trace.@Nullable Attempt> attemptFinder, long defaultMs) {
-        Estimate timeout = new Estimate(timing);
+        Estimate timeout = new Estimate();
         for (Row row : rows) {
             Trace.Attempt attempt = attemptFinder.apply(row.trace());
             if (attempt != null
                     && Stub.DROP.equals(row.invocation().findStub(CallSequence.removePosition(attempt.name())))) {
-                timeout.addSample(attempt.endMs() - attempt.startMs(), row);
+                timeout.addSample(attempt.endMs() - attempt.startMs());
             }
         }
         return timeout.isEmpty() ? defaultMs : timeout.getValueMs();

@@ -60,7 +60,7 @@ final class CallOrder {
                         .computeIfAbsent(joinsAttempts ? Invocation.getCallName(name) : name, key -> new ArrayList<>())
                         .add(name));
         return namesByCall.values().stream()
-                .map(names -> new Shape.Call(Invocation.getCallName(names.get(0)), names, false))
+                .map(names -> new Shape.Call(Invocation.getCallName(names.get(0)), names))
                 .toList();
     }
 

@@ -9,8 +9,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Invocation;
-import org.ldfi.solver.inferred.model.StateAccess;
-import org.ldfi.solver.inferred.model.Timing;
 import org.ldfi.solver.inferred.model.Trace;
 
 /**
@@ -65,7 +63,7 @@ final class CallSequence {
     }
 
     /** Gives each attempt the earliest position that it can have, which depends only on what the handler did before. */
-    ShapeFit fitShape(StateAccess state, Timing timing) {
+    ShapeFit fitShape() {
         SortedMap<Integer, Shape> callsByPosition = new TreeMap<>();
         List<Row> labelledRows = new ArrayList<>();
         for (int index = 0; index < rows.size(); index++) {
@@ -75,14 +73,13 @@ final class CallSequence {
                 position += 1 + names.subList(position, names.size()).indexOf(attempt.name());
                 String label = attempt.name() + POSITION_SEPARATOR + position;
                 labelled.add(attempt.withName(label));
-                callsByPosition.put(
-                        position, new Shape.Call(Invocation.getCallName(attempt.name()), List.of(label), false));
+                callsByPosition.put(position, new Shape.Call(Invocation.getCallName(attempt.name()), List.of(label)));
             }
             labelled.sort(Comparator.comparing(Trace.Attempt::name));
             Row row = rows.get(index);
-            labelledRows.add(new Row(row.invocation(), row.trace().withAttempts(labelled), row.isWarm()));
+            labelledRows.add(row.withTrace(row.trace().withAttempts(labelled)));
         }
-        return new ShapeFit(new Shape.Group(List.copyOf(callsByPosition.values()), false), labelledRows, state, timing);
+        return new ShapeFit(new Shape.Group(List.copyOf(callsByPosition.values()), false), labelledRows);
     }
 
     /** Returns a shortest common supersequence. */

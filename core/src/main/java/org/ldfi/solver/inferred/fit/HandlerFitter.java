@@ -2,17 +2,12 @@ package org.ldfi.solver.inferred.fit;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.ldfi.solver.inferred.model.Event;
 import org.ldfi.solver.inferred.model.HandlerModel;
-import org.ldfi.solver.inferred.model.StateAccess;
-import org.ldfi.solver.inferred.model.Timing;
 
 /** Chooses the shape, with its deadlines, under which a handler's delays are most nearly constant. */
 public final class HandlerFitter {
@@ -21,24 +16,13 @@ public final class HandlerFitter {
     private static final int MAX_SPLIT_GROUP_SIZE = 10;
 
     private final List<Row> rows;
-    private final StateAccess state;
-    private final Timing timing;
-
-    /**
-     * A fitted model.
-     *
-     * @param repetitions rows that must run again, with how often, before the noise in its delays has averaged out
-     */
-    public record Fit(HandlerModel model, Map<Row, Integer> repetitions) {}
 
     /** The first of {@code rows} is the execution in which every call has its normal result. */
-    public HandlerFitter(List<Row> rows, StateAccess state, Timing timing) {
+    public HandlerFitter(List<Row> rows) {
         this.rows = rows;
-        this.state = state;
-        this.timing = timing;
     }
 
-    public Fit fitModel() {
+    public HandlerModel fitModel() {
         ShapeFit best = null;
         for (ShapeFit plain : fitPlainShapes()) {
             ShapeFit fit = addDeadlines(plain);
@@ -47,24 +31,20 @@ public final class HandlerFitter {
                 break;
             }
         }
-        best = best == null ? new ShapeFit(null, rows, state, timing) : best;
+        best = best == null ? new ShapeFit(null, rows) : best;
         CallSequence sequence = best.getError() == 0 ? null : CallSequence.findSequence(rows);
         if (sequence != null) {
-            ShapeFit fit = sequence.fitShape(state, timing);
+            ShapeFit fit = sequence.fitShape();
             best = isBetter(best, fit) ? best : fit;
         }
-        Map<Row, Integer> repetitions = new LinkedHashMap<>();
-        if (timing == Timing.NOISY) {
-            best.getEstimates().forEach(estimate -> estimate.requestSamples(repetitions));
-        }
-        return new Fit(best.getModel(), repetitions);
+        return best.getModel();
     }
 
     /** Fits the shapes without deadlines, whose search is expensive. If one of them is exact, it is the only one returned. */
     private List<ShapeFit> fitPlainShapes() {
         List<ShapeFit> fits = new ArrayList<>();
         for (Shape shape : listShapes()) {
-            ShapeFit fit = addDeniedRetries(shape);
+            ShapeFit fit = fitShape(shape);
             if (fit.getError() == 0) {
                 return List.of(fit);
             }
@@ -101,42 +81,15 @@ public final class HandlerFitter {
 
     /** Calls that take turns, as in a loop, look like a parallel group whose members never start together. */
     private boolean hasInterleavedCalls(Set<Shape> shapes) {
-        return timing == Timing.EXACT && fitShape(shapes.iterator().next()).getError() > 0;
+        return fitShape(shapes.iterator().next()).getError() > 0;
     }
 
     private ShapeFit fitShape(Shape shape) {
-        return new ShapeFit(shape, rows, state, timing);
+        return new ShapeFit(shape, rows);
     }
 
-    /** Under noise, a more complex shape has to gain more than chance would give it. */
-    private boolean isBetter(ShapeFit fit, ShapeFit other) {
-        return fit.getError() < other.getError() - timing.getToleranceMs(0);
-    }
-
-    /** A call that exhausts its own retry budget may wait for one more backoff before it gives up. */
-    private ShapeFit addDeniedRetries(Shape shape) {
-        Map<Shape, Shape> originals = new LinkedHashMap<>();
-        Shape extended = shape;
-        for (Shape part : shape.streamShapes().toList()) {
-            if (part instanceof Shape.Call call) {
-                StateAccess.Gate gate = state.getGates().get(new Event(Event.Kind.RETRY, call.name(), ""));
-                if (gate != null && call.attemptNames().size() == gate.threshold() + 1) {
-                    Shape waiting = new Shape.Call(call.name(), call.attemptNames(), true);
-                    originals.put(waiting, call);
-                    extended = extended.replaceShape(call, waiting);
-                }
-            }
-        }
-        // Few calls have exactly as many attempts as their budget allows, so each is taken to wait unless that fits
-        // worse.
-        ShapeFit best = fitShape(extended);
-        for (Map.Entry<Shape, Shape> entry : originals.entrySet()) {
-            ShapeFit fit = best.getError() == 0
-                    ? best
-                    : fitShape(getShape(best).replaceShape(entry.getKey(), entry.getValue()));
-            best = fit.getError() < best.getError() ? fit : best;
-        }
-        return best;
+    private static boolean isBetter(ShapeFit fit, ShapeFit other) {
+        return fit.getError() < other.getError();
     }
 
     private ShapeFit addDeadlines(ShapeFit initial) {
@@ -192,11 +145,11 @@ public final class HandlerFitter {
     private Set<Long> estimateTimeouts(ShapeFit fit, Shape first, Shape last) {
         long[] startsMs = fit.getInterval(first).startsMs();
         long[] endsMs = fit.getInterval(last).endsMs();
-        Estimate timeout = new Estimate(timing);
+        Estimate timeout = new Estimate();
         long minMs = Long.MAX_VALUE;
         for (ShapeFit.EarlyAction action : fit.getEarlyActions()) {
             if (action.readyMs() >= startsMs[action.row()] && action.readyMs() < endsMs[action.row()]) {
-                timeout.addSample(action.readyMs() - startsMs[action.row()], rows.get(action.row()));
+                timeout.addSample(action.readyMs() - startsMs[action.row()]);
                 minMs = Math.min(minMs, action.readyMs() - startsMs[action.row()]);
             }
         }

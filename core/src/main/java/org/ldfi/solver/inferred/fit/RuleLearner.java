@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.ldfi.model.Results;
 import org.ldfi.solver.inferred.model.Condition;
 import org.ldfi.solver.inferred.model.Decision;
@@ -23,7 +22,7 @@ import org.ldfi.solver.inferred.model.Values;
  * Learns a decision that agrees with its samples, and prefers short rules. How it generalizes affects only the number of
  * experiments, because every combination is tested against the result.
  */
-public final class RuleLearner {
+final class RuleLearner {
     private static final int MAX_COUNTED_VALUE_COUNT = 3;
     /** With more rules than this, the search for redundant ones takes too long. */
     private static final int MAX_PRUNED_RULE_COUNT = 200;
@@ -50,26 +49,6 @@ public final class RuleLearner {
             conflictCount += first != null && !first.action().equals(sample.action()) ? 1 : 0;
         }
         samples.addAll(distinct.values());
-    }
-
-    /** Returns short rules over {@code usedFeatures} that hold for all {@code positives}, and for no negative that differs from them. */
-    public static List<List<Condition>> separateSamples(
-            List<String[]> positives, List<String[]> negatives, int[] usedFeatures) {
-        Action positive = new Action(Results.TRUE, 0);
-        RuleLearner learner = new RuleLearner(
-                Stream.concat(
-                                positives.stream().map(features -> new Sample(features, positive)),
-                                negatives.stream().map(features -> new Sample(features, Action.SKIP)))
-                        .toList(),
-                usedFeatures);
-        learner.collectCandidates();
-        BitSet all = new BitSet();
-        all.set(0, learner.samples.size());
-        return learner.coverSamples(
-                all.get(0, (int) learner.samples.stream()
-                        .filter(sample -> sample.action().equals(positive))
-                        .count()),
-                all);
     }
 
     /** Returns the number of samples that no decision over the used features can agree with. */

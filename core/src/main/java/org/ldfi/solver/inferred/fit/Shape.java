@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 
 /** The order of a handler's attempts, before any decision is fitted. */
 sealed interface Shape {
-    /** With {@code hasDeniedRetry}, the last attempt is followed by the backoff of a retry that never starts. */
-    record Call(String name, List<String> attemptNames, boolean hasDeniedRetry) implements Shape {}
+    /** Consecutive attempts of one call. */
+    record Call(String name, List<String> attemptNames) implements Shape {}
 
     record Group(List<Shape> children, boolean isParallel) implements Shape {}
 
@@ -22,6 +22,11 @@ sealed interface Shape {
             inner = deadline.child().streamShapes();
         }
         return Stream.concat(inner, Stream.of(this));
+    }
+
+    default Stream<String> streamAttemptNames() {
+        return streamShapes()
+                .flatMap(each -> each instanceof Call call ? call.attemptNames().stream() : Stream.empty());
     }
 
     default Shape replaceShape(Shape replaced, Shape replacement) {

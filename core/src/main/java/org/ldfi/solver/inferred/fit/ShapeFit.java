@@ -7,17 +7,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.solver.inferred.model.Condition;
+import org.ldfi.solver.inferred.model.Access;
 import org.ldfi.solver.inferred.model.Decision;
-import org.ldfi.solver.inferred.model.Event;
 import org.ldfi.solver.inferred.model.HandlerModel;
 import org.ldfi.solver.inferred.model.Node;
-import org.ldfi.solver.inferred.model.StateAccess;
 import org.ldfi.solver.inferred.model.Step;
-import org.ldfi.solver.inferred.model.Timing;
 import org.ldfi.solver.inferred.model.Trace;
 import org.ldfi.solver.inferred.model.Values;
 
@@ -29,66 +29,56 @@ final class ShapeFit {
     /** Something that a row did at {@code readyMs} plus its usual delay, before what it should wait for had ended. */
     record EarlyAction(int row, long readyMs) {}
 
+    /** The start of an attempt or an access. */
+    private record Start(String subject, long timeMs) {}
+
     /** For each row, when a shape started and ended. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Interval(long[] startsMs, long[] endsMs) {}
 
     private final List<Row> rows;
-    private final StateAccess state;
-    private final Timing timing;
+    private final AccessPlacement placement;
+    private final BitSet allRows = new BitSet();
     private final @Nullable Shape shape;
     private final BitSet attemptFeatures = new BitSet();
     private final BitSet callFeatures = new BitSet();
     private final List<List<Integer>> groups = new ArrayList<>();
-    private final List<Estimate> estimates = new ArrayList<>();
+
     private final List<EarlyAction> earlyActions = new ArrayList<>();
     private final Map<Shape, Interval> intervals = new HashMap<>();
     private final HandlerModel model;
     private int featureCount;
     private double error;
 
-    /** The state of each row at one point of the shape. {@code visible} holds the features that precede that point. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Replay(String[][] features, long[] timesMs, BitSet visible) {
-        Replay forkReplay() {
-            return new Replay(features, timesMs.clone(), (BitSet) visible.clone());
-        }
-    }
-
-    ShapeFit(@Nullable Shape shape, List<Row> rows, StateAccess state, Timing timing) {
+    ShapeFit(@Nullable Shape shape, List<Row> rows) {
         this.shape = shape;
         this.rows = rows;
-        this.state = state;
-        this.timing = timing;
-        long maxFeatureCount = shape == null
-                ? 0
-                : shape.streamShapes()
-                        .mapToInt(each -> each instanceof Shape.Call call
-                                ? call.attemptNames().size() + 3
-                                : 1)
-                        .sum();
-        Replay replay =
-                new Replay(new String[rows.size()][(int) maxFeatureCount + 1], new long[rows.size()], new BitSet());
-        Node body = shape == null ? null : fitShape(shape, replay);
-        addResultGate(replay);
-        DecisionFit fit = new DecisionFit(timing);
+        placement = new AccessPlacement(rows);
+        allRows.set(0, rows.size());
+        // A call has a feature of its own, and so do its parent and, for an access, its node and that node's parent.
+        int maxFeatureCount = 3 * placement.countUnplaced()
+                + (shape == null
+                        ? 0
+                        : shape.streamShapes()
+                                .mapToInt(each -> each instanceof Shape.Call call
+                                        ? call.attemptNames().size() + 2
+                                        : 1)
+                                .sum());
+        Replay replay = new Replay(new String[rows.size()][maxFeatureCount], new long[rows.size()], new BitSet());
+        Node body = shape == null
+                ? fitAccessNode(() -> placement.takeAccess(replay, allRows, Set.of()), replay)
+                : fitPart(shape, Set.of(), replay);
+        Node rest = fitAccessNode(placement::takeRemainingAccess, replay);
+        body = body == null ? rest : joinNodes(body, rest);
+        DecisionFit fit = new DecisionFit();
         for (int row = 0; row < rows.size(); row++) {
             Trace trace = rows.get(row).trace();
-            fit.addAction(
-                    replay.features()[row],
-                    trace.value(),
-                    rows.get(row).isResultGateClosed(),
-                    trace.durationMs() - replay.timesMs()[row],
-                    rows.get(row));
+            fit.addAction(replay.features()[row], trace.value(), trace.durationMs() - replay.timesMs()[row]);
         }
         Decision result = finishDecision(fit, replay.visible(), featureCount, featureCount);
         for (int row = 0; row < rows.size(); row++) {
             Trace trace = rows.get(row).trace();
-            checkWait(
-                    row,
-                    trace.durationMs()
-                            - fit.getDelayMs(trace.value(), rows.get(row).isResultGateClosed()),
-                    replay);
+            checkWait(row, trace.durationMs() - fit.getDelayMs(trace.value()), replay);
         }
         model = new HandlerModel(body, result);
     }
@@ -106,10 +96,6 @@ final class ShapeFit {
         return error;
     }
 
-    List<Estimate> getEstimates() {
-        return estimates;
-    }
-
     List<EarlyAction> getEarlyActions() {
         return earlyActions;
     }
@@ -118,21 +104,16 @@ final class ShapeFit {
         return Objects.requireNonNull(intervals.get(part));
     }
 
-    /** In a fresh row the gate counts as open, because the effect of the row's own writes is a function of its results. */
-    private void addResultGate(Replay replay) {
-        for (int row = 0; state.findResultGate() != null && row < rows.size(); row++) {
-            replay.features()[row][featureCount] = rows.get(row).isResultGateClosed() ? Values.CLOSED : Values.OPEN;
-            replay.visible().set(featureCount);
-        }
-    }
-
-    private Node fitShape(Shape part, Replay replay) {
+    /** Fits {@code part} with the accesses before and after it. {@code laterAttempts} wait for its end. */
+    private Node fitPart(Shape part, Set<String> laterAttempts, Replay replay) {
+        Set<String> waitingAttempts = addAttemptNames(laterAttempts, part.streamAttemptNames());
+        Node before = fitAccessNode(() -> placement.takeAccess(replay, allRows, waitingAttempts), replay);
         long[] startsMs = replay.timesMs().clone();
         Node node;
         if (part instanceof Shape.Call call) {
-            node = fitCall(call, replay);
+            node = fitCall(call, laterAttempts, replay);
         } else if (part instanceof Shape.Group group) {
-            node = fitGroup(group.children(), group.isParallel(), replay);
+            node = fitGroup(group.children(), group.isParallel(), laterAttempts, replay);
             groups.add(IntStream.range(node.from(), node.to())
                     .filter(callFeatures::get)
                     .boxed()
@@ -141,18 +122,37 @@ final class ShapeFit {
             node = fitDeadline((Shape.Deadline) part, replay);
         }
         intervals.put(part, new Interval(startsMs, replay.timesMs().clone()));
-        return node;
+        node = before == null ? node : joinNodes(before, node);
+        return joinNodes(node, fitAccessNode(() -> placement.takeAccess(replay, allRows, laterAttempts), replay));
+    }
+
+    /** Only the placement of accesses reads the names. */
+    private Set<String> addAttemptNames(Set<String> names, Stream<String> addedNames) {
+        return placement.countUnplaced() == 0
+                ? names
+                : Stream.concat(names.stream(), addedNames).collect(Collectors.toSet());
+    }
+
+    private Node joinNodes(Node first, @Nullable Node second) {
+        return second == null ? first : new Node.Pair(first, second, false, first.from(), ++featureCount);
     }
 
     /** Builds a balanced tree, so that the search meets few combinations at each span. */
-    private Node fitGroup(List<Shape> children, boolean isParallel, Replay replay) {
+    private Node fitGroup(List<Shape> children, boolean isParallel, Set<String> laterAttempts, Replay replay) {
         if (children.size() == 1) {
-            return fitShape(children.get(0), replay);
+            return fitPart(children.get(0), laterAttempts, replay);
         }
         int middle = (children.size() + 1) / 2;
         Replay secondReplay = isParallel ? replay.forkReplay() : replay;
-        Node first = fitGroup(children.subList(0, middle), isParallel, replay);
-        Node second = fitGroup(children.subList(middle, children.size()), isParallel, secondReplay);
+        List<Shape> rest = children.subList(middle, children.size());
+        Node first = fitGroup(
+                children.subList(0, middle),
+                isParallel,
+                isParallel
+                        ? laterAttempts
+                        : addAttemptNames(laterAttempts, rest.stream().flatMap(Shape::streamAttemptNames)),
+                replay);
+        Node second = fitGroup(rest, isParallel, laterAttempts, secondReplay);
         Arrays.setAll(
                 replay.timesMs(),
                 row -> Math.max(replay.timesMs()[row], secondReplay.timesMs()[row]));
@@ -162,7 +162,7 @@ final class ShapeFit {
 
     private Node fitDeadline(Shape.Deadline deadline, Replay replay) {
         long[] startsMs = replay.timesMs().clone();
-        Node child = fitShape(deadline.child(), replay);
+        Node child = fitPart(deadline.child(), Set.of(), replay);
         int own = featureCount++;
         for (int row = 0; row < rows.size(); row++) {
             // The decisions inside are already fitted, so their features can be overwritten.
@@ -176,86 +176,122 @@ final class ShapeFit {
         return new Node.Deadline(child, deadline.timeoutMs(), child.from(), own + 1);
     }
 
-    private Node fitCall(Shape.Call call, Replay replay) {
+    private Node fitCall(Shape.Call call, Set<String> laterAttempts, Replay replay) {
         int from = featureCount;
-        int own = from + call.attemptNames().size() + (call.hasDeniedRetry() ? 1 : 0);
-        featureCount = own + 1;
-        attemptFeatures.set(from, own);
-        callFeatures.set(own);
-        for (String[] features : replay.features()) {
-            Arrays.fill(features, from, own + 1, Values.ABSENT);
-        }
-        AttemptTimes times = new AttemptTimes(rows, timing);
+        AttemptTimes times = new AttemptTimes(rows);
         Estimate roundTrip = times.measureRoundTrip(call);
-        estimates.add(roundTrip);
         List<Step> steps = new ArrayList<>();
-        BitSet active = new BitSet();
-        active.set(0, rows.size());
+        BitSet active = (BitSet) allRows.clone();
+        String[] lastValues = new String[rows.size()];
+        Arrays.fill(lastValues, Values.ABSENT);
         for (String name : call.attemptNames()) {
-            int feature = from + steps.size();
-            Event start = Event.ofStart(CallSequence.removePosition(name));
-            boolean isRetry = start.kind() == Event.Kind.RETRY;
-            Decision decision = fitStart(name, state.getGates().get(start), from, feature, active, replay);
-            long timeoutMs = times.measureTimeout(
-                    name,
-                    steps.isEmpty()
-                            ? Integer.MAX_VALUE
-                            : steps.get(steps.size() - 1).timeoutMs());
+            Step previous = steps.isEmpty() ? null : steps.get(steps.size() - 1);
+            int feature = featureCount++;
+            Decision decision = fitStart(name, from, previous == null ? feature : previous.feature(), active, replay);
+            for (int row = 0; row < rows.size(); row++) {
+                Trace.Attempt attempt = active.get(row) ? rows.get(row).trace().findAttempt(name) : null;
+                active.set(row, attempt != null);
+                replay.features()[row][feature] = attempt == null ? Values.ABSENT : attempt.value();
+                if (attempt != null) {
+                    lastValues[row] = attempt.value();
+                    replay.timesMs()[row] = attempt.endMs();
+                }
+            }
+            attemptFeatures.set(feature);
+            replay.visible().set(feature);
+            Set<String> waitingAttempts =
+                    addAttemptNames(laterAttempts, call.attemptNames().stream().skip(steps.size() + 1L));
+            List<Access> accesses = fitAccesses(
+                    () -> placement.takeAccess(replay, active, waitingAttempts), from, feature, active, replay);
+            long timeoutMs = times.measureTimeout(name, previous == null ? Integer.MAX_VALUE : previous.timeoutMs());
             // If no answer is ever in time, the latency is only known to be too long for the timeout.
             long latencyMs = roundTrip.isEmpty() ? timeoutMs / 2 + 1 : (roundTrip.getValueMs() + 1) / 2;
             steps.add(new Step(
-                    CallSequence.removePosition(name),
-                    call.name(),
-                    isRetry,
-                    feature,
-                    decision,
-                    timeoutMs,
-                    latencyMs,
-                    false));
-            advanceRows(steps.get(steps.size() - 1), name, own, active, replay);
+                    CallSequence.removePosition(name), call.name(), feature, decision, timeoutMs, latencyMs, accesses));
         }
-        if (call.hasDeniedRetry()) {
-            steps.add(createDeniedRetry(steps.get(steps.size() - 1), steps.size() + 1));
-            advanceRows(steps.get(steps.size() - 1), steps.get(steps.size() - 1).name(), own, active, replay);
+        int own = featureCount++;
+        for (int row = 0; row < rows.size(); row++) {
+            replay.features()[row][own] = lastValues[row];
         }
-        if (steps.size() == 1) {
-            replay.visible().clear(from);
-        }
+        callFeatures.set(own);
+        replay.visible().set(from, steps.size() > 1);
         replay.visible().set(own);
         return new Node.Call(call.name(), List.copyOf(steps), from, own + 1);
     }
 
-    /** An absent attempt that a gate may have denied says nothing about the decision. */
-    private Decision fitStart(
-            String name, StateAccess.@Nullable Gate gate, int callFrom, int feature, BitSet active, Replay replay) {
-        DecisionFit fit = new DecisionFit(timing);
+    private Decision fitStart(String name, int callFrom, int recentFrom, BitSet active, Replay replay) {
+        List<@Nullable Start> starts = new ArrayList<>();
+        for (Row row : rows) {
+            Trace.Attempt attempt = row.trace().findAttempt(name);
+            starts.add(attempt == null ? null : new Start(attempt.input(), attempt.startMs()));
+        }
+        return fitStarts(starts, callFrom, recentFrom, active, replay);
+    }
+
+    private @Nullable Node fitAccessNode(Supplier<@Nullable String> names, Replay replay) {
+        int from = featureCount;
+        List<Access> accesses = fitAccesses(names, from, from, allRows, replay);
+        return accesses.isEmpty() ? null : new Node.Accesses(accesses, from, ++featureCount);
+    }
+
+    /** Fits each access that {@code names} returns, until it returns null. */
+    private List<Access> fitAccesses(
+            Supplier<@Nullable String> names, int callFrom, int recentFrom, BitSet active, Replay replay) {
+        List<Access> accesses = new ArrayList<>();
+        for (String name = names.get(); name != null; name = names.get()) {
+            int feature = featureCount++;
+            List<@Nullable Start> starts = new ArrayList<>();
+            Access.Operation operation = null;
+            for (int row = 0; row < rows.size(); row++) {
+                Trace.CounterAccess made = rows.get(row).trace().findAccess(name);
+                starts.add(made == null ? null : new Start(name, made.timeMs()));
+                replay.features()[row][feature] = made == null ? Values.ABSENT : made.value();
+                operation = made == null ? operation : made.operation();
+            }
+            Access access = new Access(
+                    name,
+                    Objects.requireNonNull(operation),
+                    feature,
+                    fitStarts(starts, callFrom, recentFrom, active, replay));
+            Arrays.setAll(
+                    replay.timesMs(),
+                    row -> starts.get(row) == null
+                            ? replay.timesMs()[row]
+                            : Math.max(
+                                    replay.timesMs()[row],
+                                    Objects.requireNonNull(starts.get(row)).timeMs()));
+            replay.visible().set(feature, access.isTest());
+            accesses.add(access);
+        }
+        return List.copyOf(accesses);
+    }
+
+    /** Fits the decision to make an attempt or an access, to its start in each row. */
+    private Decision fitStarts(
+            List<@Nullable Start> starts, int callFrom, int recentFrom, BitSet active, Replay replay) {
+        DecisionFit fit = new DecisionFit();
         active.stream().forEach(row -> {
-            Trace.Attempt attempt = rows.get(row).trace().findAttempt(name);
-            if (attempt != null) {
-                fit.addAction(
-                        replay.features()[row],
-                        attempt.input(),
-                        false,
-                        attempt.startMs() - replay.timesMs()[row],
-                        rows.get(row));
-            } else if (!mayBeClosed(gate, rows.get(row))) {
+            Start start = starts.get(row);
+            if (start == null) {
                 fit.addSkip(replay.features()[row]);
+            } else {
+                fit.addAction(replay.features()[row], start.subject(), start.timeMs() - replay.timesMs()[row]);
             }
         });
-        Decision decision = finishDecision(fit, replay.visible(), callFrom, feature);
+        Decision decision = finishDecision(fit, replay.visible(), callFrom, recentFrom);
         for (int row = 0; row < rows.size(); row++) {
-            Trace.Attempt attempt = rows.get(row).trace().findAttempt(name);
-            if (attempt != null && active.get(row)) {
-                checkWait(row, attempt.startMs() - fit.getDelayMs(attempt.input(), false), replay);
-            } else if (attempt != null) {
+            Start start = starts.get(row);
+            if (start != null && active.get(row)) {
+                checkWait(row, start.timeMs() - fit.getDelayMs(start.subject()), replay);
+            } else if (start != null) {
                 error += DecisionFit.CONFLICT_ERROR;
             }
         }
         return decision;
     }
 
-    /** Tries the call's previous attempt alone, then with the last results of earlier calls, then with all their attempts. */
-    private Decision finishDecision(DecisionFit fit, BitSet visible, int callFrom, int feature) {
+    /** Tries the features from {@code recentFrom} on, then also earlier tests and last results of calls, then all attempts. */
+    private Decision finishDecision(DecisionFit fit, BitSet visible, int callFrom, int recentFrom) {
         int[] latestFirst = IntStream.iterate(visible.length() - 1, each -> each >= 0, each -> each - 1)
                 .filter(visible::get)
                 .toArray();
@@ -266,10 +302,15 @@ final class ShapeFit {
                 .distinct()
                 .toArray();
         Decision decision = fit.fitDecision(
-                List.of(feature > callFrom ? new int[] {feature - 1} : new int[0], summaries, all),
+                List.of(
+                        Arrays.stream(latestFirst)
+                                .filter(each -> each >= recentFrom)
+                                .toArray(),
+                        summaries,
+                        all),
                 listGroups(summaries));
         error += fit.sumErrors();
-        estimates.addAll(fit.listEstimates());
+
         return decision;
     }
 
@@ -286,69 +327,8 @@ final class ShapeFit {
                 .toList();
     }
 
-    private void advanceRows(Step step, String name, int callFeature, BitSet active, Replay replay) {
-        StateAccess.Gate gate = state.findGate(step);
-        for (int row = active.nextSetBit(0); row >= 0; row = active.nextSetBit(row + 1)) {
-            String[] features = replay.features()[row];
-            Trace.Attempt attempt = rows.get(row).trace().findAttempt(name);
-            if (attempt != null) {
-                features[step.feature()] = attempt.value();
-                features[callFeature] = attempt.value();
-                replay.timesMs()[row] = attempt.endMs();
-                continue;
-            }
-            active.clear(row);
-            Decision.Action action = step.decision().chooseAction(features);
-            if (!action.isSkip() && mayBeClosed(gate, rows.get(row))) {
-                features[step.feature()] = Values.DENIED;
-                features[callFeature] =
-                        features[callFeature].equals(Values.ABSENT) ? Values.DENIED : features[callFeature];
-                replay.timesMs()[row] += state.computeTestDelayMs(step, action.delayMs());
-            }
-        }
-        replay.visible().set(step.feature());
-    }
-
-    private static Step createDeniedRetry(Step last, int number) {
-        List<Decision.Case> cases = last.decision().cases().stream()
-                .map(each -> new Decision.Case(
-                        each.action(),
-                        each.rules().stream()
-                                .map(rule -> rule.stream()
-                                        .map(condition -> shiftCondition(condition, last.feature()))
-                                        .toList())
-                                .toList()))
-                .toList();
-        Decision decision = new Decision(cases, last.decision().otherwise());
-        return new Step(
-                last.callName() + "@" + number,
-                last.callName(),
-                true,
-                last.feature() + 1,
-                decision,
-                last.timeoutMs(),
-                last.latencyMs(),
-                true);
-    }
-
-    /** Makes a test of the attempt before {@code feature} a test of that attempt itself. */
-    private static Condition shiftCondition(Condition condition, int feature) {
-        return condition instanceof Condition.Comparison comparison && comparison.feature() == feature - 1
-                ? new Condition.Comparison(feature, comparison.value(), comparison.isEqual())
-                : condition;
-    }
-
-    private boolean mayBeClosed(StateAccess.@Nullable Gate gate, Row row) {
-        return gate != null
-                && (row.isWarm()
-                        || row.trace().listEvents().stream()
-                                        .filter(event -> state.hasWrite(event, gate.counter()))
-                                        .count()
-                                >= gate.threshold());
-    }
-
     private void checkWait(int row, long readyMs, Replay replay) {
-        if (readyMs < replay.timesMs()[row] - timing.getToleranceMs(0)) {
+        if (readyMs < replay.timesMs()[row]) {
             earlyActions.add(new EarlyAction(row, readyMs));
         }
     }

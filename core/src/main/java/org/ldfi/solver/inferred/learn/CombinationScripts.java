@@ -7,21 +7,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Stub;
 import org.ldfi.solver.inferred.coverage.Combination;
 import org.ldfi.solver.inferred.fit.Row;
+import org.ldfi.solver.inferred.model.Access;
 import org.ldfi.solver.inferred.model.Execution;
 import org.ldfi.solver.inferred.model.HandlerModel;
 import org.ldfi.solver.inferred.model.Node;
 import org.ldfi.solver.inferred.model.Script;
 import org.ldfi.solver.inferred.model.Simulation;
-import org.ldfi.solver.inferred.model.StateAccess;
 import org.ldfi.solver.inferred.model.Step;
-import org.ldfi.solver.inferred.model.Timing;
+import org.ldfi.solver.inferred.model.Values;
 
-/** Turns the combinations of one handler into sessions. It is thread-safe. */
+/** Turns the combinations of one handler into scripts. It is thread-safe. */
 final class CombinationScripts {
     /** How long the stubs take to answer. */
     enum Speed {
@@ -33,17 +32,19 @@ final class CombinationScripts {
 
     private static final Speed[] SPEEDS = Speed.values();
 
-    private final Knowledge knowledge;
     private final HandlerRecord record;
     private final HandlerModel model;
     private final @Nullable Step[] stepsByFeature;
+    private final @Nullable Access[] accessesByFeature;
     private final List<Node.Deadline> deadlines;
 
-    CombinationScripts(Knowledge knowledge, HandlerRecord record) {
-        this.knowledge = knowledge;
+    CombinationScripts(HandlerRecord record) {
+
         this.record = record;
         model = record.handler.getModel();
-        stepsByFeature = new Step[model.getFeatureCount() + 1];
+        stepsByFeature = new Step[model.getFeatureCount()];
+        accessesByFeature = new Access[model.getFeatureCount()];
+        model.getAccesses().forEach(access -> accessesByFeature[access.feature()] = access);
         model.getSteps().forEach(step -> stepsByFeature[step.feature()] = step);
         deadlines = model.getNodes().stream()
                 .filter(Node.Deadline.class::isInstance)
@@ -51,47 +52,25 @@ final class CombinationScripts {
                 .toList();
     }
 
-    /** Returns the session that ends with {@code combination}, after any writers that close the gates which it needs closed.
-     * The first three repetitions have one speed each, and all further ones have random delays.
-     */
-    List<Script> createSession(Combination combination, int repetition) {
-        Speed speed = repetition < SPEEDS.length
-                ? SPEEDS[Math.floorMod(combination.digest() % SPEEDS.length + repetition, SPEEDS.length)]
-                : Speed.RANDOM;
-        return createSession(combination, repetition, speed);
-    }
-
-    List<Script> createSession(Combination combination, int repetition, Speed speed) {
+    /** Returns the script of {@code combination}. The first three repetitions have one speed each, and all further ones random delays. */
+    Script createScript(Combination combination, int repetition) {
         Map<String, Stub> stubs = new HashMap<>();
-        List<Step> deniedSteps = new ArrayList<>(0);
         BitSet marked = new BitSet();
         for (Combination each = combination; each.previous() != null; each = each.previous()) {
             Step step = stepsByFeature[each.feature()];
+            Access test = accessesByFeature[each.feature()];
             marked.set(each.feature());
-            if (step != null && each.stub() != null) {
-                stubs.put(step.name(), each.stub());
-            } else if (step != null) {
-                deniedSteps.add(0, step);
+            if (step != null) {
+                stubs.put(step.name(), Objects.requireNonNull(each.stub()));
+            } else if (test != null) {
+                stubs.put(test.name(), Values.TRUE_TEST);
             }
         }
+        Speed speed = SPEEDS[Math.min(repetition, SPEEDS.length - 1)];
         if (speed != Speed.FAST || !deadlines.isEmpty()) {
             addDelays(stubs, marked, speed, new SplittableRandom(combination.digest() + repetition));
         }
-        List<Script> session = List.of(record.createScript(stubs));
-        for (Step step : deniedSteps) {
-            session = closeGate(
-                    session, Objects.requireNonNull(record.handler.getState().findGate(step)), execution -> {
-                        Execution.Attempt attempt = execution.findAttempt(step.name());
-                        return attempt == null || attempt.isDenied();
-                    });
-        }
-        if (marked.get(model.getFeatureCount())) {
-            session = closeGate(
-                    session,
-                    Objects.requireNonNull(record.handler.getState().findResultGate()),
-                    Execution::isResultGateClosed);
-        }
-        return session;
+        return record.createScript(stubs);
     }
 
     private void addDelays(Map<String, Stub> stubs, BitSet marked, Speed speed, SplittableRandom random) {
@@ -99,13 +78,16 @@ final class CombinationScripts {
         long longestMs =
                 model.getSteps().stream().mapToLong(Step::getMaxDelayMs).max().orElse(0);
         double scaleMs = 2 * StrictMath.pow(1.0 + longestMs, random.nextDouble());
+        Step previous = null;
         for (Step step : model.getSteps()) {
             Stub stub = stubs.getOrDefault(step.name(), Objects.requireNonNull(record.findCallStub(step.callName())));
-            boolean mayStart = !step.isRetry()
+            boolean mayStart = previous == null
+                    || !previous.callName().equals(step.callName())
                     || marked.get(step.feature())
-                    || (step.feature() > 0 && marked.get(step.feature() - 1));
+                    || marked.get(previous.feature());
+            previous = step;
             if (mayStart && stub.action() == Stub.Action.RESPOND) {
-                long maxDelayMs = knowledge.timing.limitDelay(step.getMaxDelayMs());
+                long maxDelayMs = step.getMaxDelayMs();
                 long delayMs = switch (chooseSpeed(step, marked, speed)) {
                     case SLOW -> maxDelayMs;
                     case FAST -> 0;
@@ -126,25 +108,12 @@ final class CombinationScripts {
         return speed;
     }
 
-    /** Adds as few writers as are predicted to close {@code gate}, so that the gates before it stay open if they can. */
-    private List<Script> closeGate(List<Script> session, StateAccess.Gate gate, Predicate<Execution> isClosed) {
-        List<Script> extended = session;
-        for (int count = 1; count <= gate.threshold(); count++) {
-            if (isClosed.test(knowledge.predictSession(extended).get(0))) {
-                break;
-            }
-            extended = Query.listScripts(
-                    knowledge.counters.get(gate.counter()).getWriter().repeatScript(count), session);
-        }
-        return extended;
-    }
-
-    /** Returns sessions in which each deadline is just met, and just missed. */
-    List<List<Script>> listBoundarySessions() {
-        List<List<Script>> sessions = new ArrayList<>();
-        for (Node.Deadline deadline : knowledge.timing == Timing.REAL ? List.<Node.Deadline>of() : deadlines) {
-            for (Row row : record.listDistinctRows()) {
-                Execution execution = Simulation.predictScript(new Script(record.getSite(), row.invocation()));
+    /** Returns scripts in which each deadline is just met, and just missed. */
+    List<Script> listBoundaryScripts() {
+        List<Script> scripts = new ArrayList<>();
+        for (Node.Deadline deadline : deadlines) {
+            for (Row row : record.listUndelayedRows()) {
+                Execution execution = Simulation.predictScript(new Script(record.getSite(), row.invocation(), true));
                 long slackMs = deadline.timeoutMs() - execution.getDurationMs(deadline.child());
                 for (Execution.Attempt attempt : execution.listAttempts()) {
                     Step step = attempt.getStep();
@@ -158,27 +127,12 @@ final class CombinationScripts {
                             Map<String, Stub> stubs =
                                     new HashMap<>(row.invocation().stubs());
                             stubs.put(step.name(), stub.withDelay(delayMs));
-                            sessions.add(List.of(record.createScript(stubs)));
+                            scripts.add(record.createScript(stubs));
                         }
                     }
                 }
             }
         }
-        return sessions;
-    }
-
-    int estimateSpanCount(Combination combination) {
-        int count = 1 + combination.attemptCount();
-        for (Combination each = combination; each.previous() != null; each = each.previous()) {
-            Step step = stepsByFeature[each.feature()];
-            StateAccess.Gate gate = step == null || each.stub() != null
-                    ? null
-                    : record.handler.getState().findGate(step);
-            count += gate == null
-                    ? 0
-                    : gate.threshold()
-                            * knowledge.counters.get(gate.counter()).getWriter().getSpanCount();
-        }
-        return count;
+        return scripts;
     }
 }

@@ -4,22 +4,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.Request;
 import org.ldfi.solver.inferred.coverage.Combination;
 import org.ldfi.solver.inferred.coverage.CoveragePlan;
 import org.ldfi.solver.inferred.coverage.CoveragePlan.Combinations;
 import org.ldfi.solver.inferred.learn.CombinationScripts.Speed;
 import org.ldfi.solver.inferred.learn.RequestClasses.RequestClass;
-import org.ldfi.solver.inferred.model.Digests;
-import org.ldfi.solver.inferred.model.Execution;
 import org.ldfi.solver.inferred.model.HandlerModel;
-import org.ldfi.solver.inferred.model.Node;
 import org.ldfi.solver.inferred.model.Script;
 import org.ldfi.solver.inferred.model.SiteDigests;
 import org.ldfi.solver.inferred.proto.Summary;
@@ -28,16 +25,16 @@ import org.ldfi.solver.inferred.proto.Summary;
  * Runs every combination of call results that k faults can cause in a handler, and compares it with the model. This is what a
  * complete verdict rests on. A sample runs first, so that a wrong model is corrected before it costs much.
  */
-final class Conformance implements CoverageReport {
-    static final int MAX_COMBINATION_COUNT = 4_000_000;
-
+final class Conformance {
+    /** A list of this length takes about 300 MB of each worker's heap. */
+    private static final int MAX_COMBINATION_COUNT = 4_000_000;
+    /** A few probes' worth, which shows a rule that is wrong in one combination of several hundred. */
     private static final int SAMPLE_SIZE = 1500;
-    private static final int REAL_TIME_SAMPLE_SIZE = 100;
-    /** With more combinations than this, each runs at one speed, and otherwise at all. */
+    /** With more combinations than this, each runs only with the slowest answers, which reveal any deadline. */
     private static final int MAX_ALL_SPEEDS_COUNT = 20_000;
-
+    /** Further differences in one probe mostly repeat the first ones. */
     private static final int MAX_REPORT_COUNT = 8;
-    private static final int REAL_TIME_REPORT_COUNT = 512;
+    /** The most sets of delays for one combination, which a handler with few combinations can afford. */
     private static final int MAX_SPEED_COUNT = 40;
 
     private final Knowledge knowledge;
@@ -50,7 +47,7 @@ final class Conformance implements CoverageReport {
     private @Nullable SiteDigests plannedDigests;
 
     /** The test of one model against one list of combinations. */
-    static final class Coverage {
+    private static final class Coverage {
         private final HandlerModel model;
         private final long digest;
         private Combinations combinations;
@@ -83,8 +80,7 @@ final class Conformance implements CoverageReport {
                 knowledge.options.maxFaults(), knowledge.options.filter().kinds(), MAX_COMBINATION_COUNT);
     }
 
-    @Override
-    public void addCoverage(HandlerRecord record, Summary.Handler.Builder summary) {
+    void addCoverage(HandlerRecord record, Summary.Handler.Builder summary) {
         Coverage coverage = coverages.get(record);
         if (coverage != null) {
             summary.setCombinationCount(coverage.getCombinationCount())
@@ -99,15 +95,14 @@ final class Conformance implements CoverageReport {
             return;
         }
         plannedDigests = knowledge.getDigests();
-        List<HandlerRecord> records = knowledge.listTrustedRecords();
+        List<HandlerRecord> records = knowledge.listRecords();
         List<Combinations> lists = plan.listCombinations(
                 records.stream().map(record -> record.sites).toList(), plannedDigests);
         for (int index = 0; index < records.size(); index++) {
             HandlerRecord record = records.get(index);
             Combinations combinations = lists.get(index);
-            long digest = Digests.mixLong(
-                    combinations.list().stream().mapToLong(Combination::digest).sum(),
-                    record.handler.getState().countAccesses());
+            long digest =
+                    combinations.list().stream().mapToLong(Combination::digest).sum();
             Coverage known = coverages.get(record);
             if (known != null && known.model.equals(record.handler.getModel()) && known.digest == digest) {
                 known.combinations = combinations;
@@ -119,23 +114,21 @@ final class Conformance implements CoverageReport {
 
     void planSamples(Round round) {
         updateCoverages();
-        for (HandlerRecord record : knowledge.listTrustedRecords()) {
+        for (HandlerRecord record : knowledge.listRecords()) {
             Coverage coverage = Objects.requireNonNull(coverages.get(record));
-            if (coverage.isSampled) {
+            if (coverage.isSampled || coverage.combinations.isTruncated()) {
                 continue;
             }
             coverage.isSampled = true;
             List<Combination> all = coverage.combinations.list();
-            int size = Math.min(
-                    all.size(),
-                    knowledge.isRealTime() && all.size() > SAMPLE_SIZE ? REAL_TIME_SAMPLE_SIZE : SAMPLE_SIZE);
+            int size = Math.min(all.size(), SAMPLE_SIZE);
             List<Combination> sample = new ArrayList<>();
             for (long index = 0; index < size; index++) {
                 sample.add(all.get((int) (index * all.size() / size)));
             }
             addTests(round, record, coverage, sample, () -> coverage.isSampled = false);
             coverage.isComplete = size == all.size();
-            List<List<Script>> boundaries = new CombinationScripts(knowledge, record).listBoundarySessions();
+            List<Script> boundaries = new CombinationScripts(record).listBoundaryScripts();
             addSessions(
                     round,
                     boundaries.size(),
@@ -150,7 +143,7 @@ final class Conformance implements CoverageReport {
         updateCoverages();
         addCombinations(round, siblings.listLeaders());
         if (round.getProbeCount() == 0) {
-            addCombinations(round, knowledge.listTrustedRecords());
+            addCombinations(round, knowledge.listRecords());
         }
     }
 
@@ -166,47 +159,28 @@ final class Conformance implements CoverageReport {
 
     private void addTests(
             Round round, HandlerRecord record, Coverage coverage, List<Combination> combinations, Runnable onFailure) {
-        CombinationScripts scripts = new CombinationScripts(knowledge, record);
+        CombinationScripts scripts = new CombinationScripts(record);
         int speedCount = countSpeeds(record, combinations.size());
         int testedCount = coverage.testedCount;
         round.addCallback(() -> coverage.testedCount = combinations.size());
         coverage.firstProbeId = Math.max(round.getFirstProbeId(), round.getLastProbeId());
-        IntFunction<List<Script>> stubbed =
-                index -> scripts.createSession(combinations.get(index / speedCount), index % speedCount);
-        List<CrashVariant> variants = knowledge.isRealTime()
-                ? CrashVariant.listVariants(knowledge, record, speedCount * combinations.size(), stubbed)
-                : null;
-        // A set of crashes occupies a copy of the system until its slowest session ends, so a large system tests delays
-        // with resets only.
-        IntFunction<List<Script>> crashed = knowledge.isLargeRealSystem
-                ? index -> scripts.createSession(combinations.get(index / speedCount), 0, Speed.FAST)
-                : stubbed;
-        int count = variants == null ? speedCount * combinations.size() : variants.size();
-        IntFunction<List<Script>> sessions = variants == null
-                ? stubbed
-                : index -> variants.get(index)
-                        .applyCrashes(
-                                record,
-                                (variants.get(index).faults().size() == 0 ? stubbed : crashed)
-                                        .apply(variants.get(index).sessionIndex()));
-        IntUnaryOperator spanCounts = index -> variants == null
-                ? scripts.estimateSpanCount(combinations.get(index / speedCount))
-                : knowledge.scaleConcurrentSpans(scripts.estimateSpanCount(
-                        combinations.get(variants.get(index).sessionIndex() / speedCount)));
+        int count = speedCount * combinations.size();
+        IntFunction<Script> sessions =
+                index -> scripts.createScript(combinations.get(index / speedCount), index % speedCount);
         PassedSessions passed = passedSessions.computeIfAbsent(record, key -> new PassedSessions(knowledge));
         int[] untested = passed.listUntested(count, sessions);
         addSessions(
                 round,
                 untested.length,
                 index -> sessions.apply(untested[index]),
-                index -> spanCounts.applyAsInt(untested[index]),
+                index -> 1 + combinations.get(untested[index] / speedCount).spanCount(),
                 reportedIndexes -> {
                     if (combinations.size() > MAX_ALL_SPEEDS_COUNT) {
                         passed.addSessions(
                                 untested.length,
                                 index -> sessions.apply(untested[index]),
                                 reportedIndexes,
-                                getMaxReportCount());
+                                MAX_REPORT_COUNT);
                     }
                     coverage.testedCount = testedCount;
                     onFailure.run();
@@ -215,38 +189,27 @@ final class Conformance implements CoverageReport {
     }
 
     /** Returns how often each of {@code count} combinations runs. A small handler gets many sets of random delays. */
-    private int countSpeeds(HandlerRecord record, int count) {
-        if (count > MAX_ALL_SPEEDS_COUNT || knowledge.isRealTime() || record.calleesByCall.isEmpty()) {
+    private static int countSpeeds(HandlerRecord record, int count) {
+        if (count > MAX_ALL_SPEEDS_COUNT || record.calleesByCall.isEmpty()) {
             return 1;
         }
         return Math.max(Speed.values().length, Math.min(MAX_SPEED_COUNT, SAMPLE_SIZE / count));
     }
 
-    /** A round on real services is slow and has few probes, so each reports more differences. */
-    private int getMaxReportCount() {
-        return knowledge.isRealTime() ? REAL_TIME_REPORT_COUNT : MAX_REPORT_COUNT;
-    }
-
     private void addSessions(
             Round round,
             int count,
-            IntFunction<List<Script>> sessions,
+            IntFunction<Script> sessions,
             IntUnaryOperator spanCounts,
             Consumer<List<Integer>> onFailure) {
         round.addBatch(
-                count,
-                index -> knowledge.createTest(sessions.apply(index)).withRole(Query.Role.COVERAGE),
-                spanCounts,
-                getMaxReportCount(),
-                reports -> {
+                count, index -> Query.createTest(sessions.apply(index)), spanCounts, MAX_REPORT_COUNT, reports -> {
                     // Reports from all over the batch teach more than those of its first probes.
-                    int stride = 1 + reports.size() / (8 * getMaxReportCount());
+                    int stride = 1 + reports.size() / (8 * MAX_REPORT_COUNT);
                     List<Integer> indexes = List.copyOf(reports.keySet());
                     for (int position = 0; position < indexes.size(); position += stride) {
                         int index = indexes.get(position);
-                        corrections.acceptReports(
-                                knowledge.createTest(sessions.apply(index)),
-                                Objects.requireNonNull(reports.get(index)));
+                        corrections.acceptReport(sessions.apply(index), Objects.requireNonNull(reports.get(index)));
                     }
                     if (!indexes.isEmpty()) {
                         onFailure.accept(indexes);
@@ -256,26 +219,36 @@ final class Conformance implements CoverageReport {
 
     /** Tests the client under every other request of its class. Requests under which it differs get classes of their own. */
     void planRequests(Round round) {
-        for (RequestClass requestClass : List.copyOf(classes.getClasses())) {
+        for (HandlerRecord record : knowledge.listRecords()) {
+            if (Objects.requireNonNull(coverages.get(record)).combinations.isTruncated()) {
+                throw new ModelException(
+                        record,
+                        String.format(
+                                Locale.ROOT,
+                                "faults can cause more than %,d combinations of its call results",
+                                MAX_COMBINATION_COUNT));
+            }
+        }
+        for (RequestClass requestClass : classes.getClasses()) {
             HandlerRecord record = knowledge.getRecord(requestClass.client());
-            Coverage coverage = coverages.get(record);
-            if (coverage == null
-                    || !record.isTrusted()
-                    || coverage.coversRequests
-                    || coverage.combinations.isTruncated()) {
+            Coverage coverage = Objects.requireNonNull(coverages.get(record));
+            if (coverage.coversRequests) {
                 continue;
             }
             coverage.coversRequests = true;
-            CombinationScripts scripts = new CombinationScripts(knowledge, record);
+            CombinationScripts scripts = new CombinationScripts(record);
             List<Combination> combinations = coverage.combinations.list();
             Map<Object, List<Integer>> leavers = new LinkedHashMap<>();
             requestClass.groups().stream()
                     .skip(1)
                     .forEach(group -> round.addBatch(
                             combinations.size(),
-                            index -> knowledge.createTest(replaceRequest(
-                                    scripts.createSession(combinations.get(index), 0), classes.getRequest(group))),
-                            index -> scripts.estimateSpanCount(combinations.get(index)),
+                            index -> {
+                                Script script = scripts.createScript(combinations.get(index), 0);
+                                return Query.createTest(script.withInvocation(
+                                        script.invocation().withRequest(classes.getRequest(group))));
+                            },
+                            index -> 1 + combinations.get(index).spanCount(),
                             1,
                             reports -> reports.entrySet().stream()
                                     .findFirst()
@@ -283,7 +256,6 @@ final class Conformance implements CoverageReport {
                                                     List.of(
                                                             first.getKey(),
                                                             RequestClasses.describeMessages(first.getValue()
-                                                                    .get(0)
                                                                     .trace())),
                                                     key -> new ArrayList<>())
                                             .add(group))));
@@ -291,48 +263,14 @@ final class Conformance implements CoverageReport {
         }
     }
 
-    /** Returns whether some trusted handler has too many combinations to run, and the client does not. */
-    boolean hasTruncatedHandler() {
-        return knowledge.listTrustedRecords().stream().anyMatch(this::isTruncated)
-                && classes.getClasses().stream().noneMatch(each -> isTruncated(knowledge.getRecord(each.client())));
+    /** Estimates the experiments that the combinations of all handlers still need. */
+    long estimateRemainingExperiments() {
+        return knowledge.listRecords().stream()
+                .mapToLong(this::estimateRemainingExperiments)
+                .sum();
     }
 
-    private boolean isTruncated(HandlerRecord record) {
-        Coverage coverage = coverages.get(record);
-        return coverage != null && coverage.combinations.isTruncated();
-    }
-
-    /** Returns whether the predicted {@code execution}, which at most k faults cause, is certain to be a listed combination. */
-    boolean coversExecution(Execution execution) {
-        Coverage coverage = coverages.get(knowledge.getRecord(execution.getSite()));
-        if (coverage == null || !coverage.combinations.isTruncated()) {
-            return coverage != null;
-        }
-        // Every deadline is counted as expired.
-        long deviationCount = coverage.model.getNodes().stream()
-                        .filter(Node.Deadline.class::isInstance)
-                        .count()
-                + (execution.isResultGateClosed() ? 1 : 0)
-                + execution.listAttempts().stream()
-                        .filter(attempt -> !execution
-                                .getSite()
-                                .listChildren(attempt.getStep().callName())
-                                .stream()
-                                .allMatch(child -> attempt.getValue()
-                                        .equals(child.getHandler().findNormalValue())))
-                        .count();
-        return deviationCount <= coverage.combinations.maxDeviationCount();
-    }
-
-    private static List<Script> replaceRequest(List<Script> session, Request request) {
-        Script last = session.get(session.size() - 1);
-        return Query.listScripts(
-                session.subList(0, session.size() - 1),
-                List.of(new Script(last.site(), last.invocation().withRequest(request))));
-    }
-
-    @Override
-    public long estimateRemainingExperiments(HandlerRecord record) {
+    long estimateRemainingExperiments(HandlerRecord record) {
         Coverage coverage = coverages.get(record);
         if (coverage == null || coverage.testedCount == coverage.getCombinationCount()) {
             return 0;
@@ -340,19 +278,5 @@ final class Conformance implements CoverageReport {
         long spanCount =
                 (long) coverage.getCombinationCount() * record.estimateSpanCount(knowledge.options.maxFaults());
         return 1 + spanCount / knowledge.getMaxProbeSpans();
-    }
-
-    @Override
-    public @Nullable String describeGap(HandlerRecord record) {
-        Coverage coverage = coverages.get(record);
-        long experimentCount = estimateRemainingExperiments(record);
-        if (coverage == null || experimentCount == 0) {
-            return null;
-        }
-        return CoverageReport.formatGap(
-                coverage.testedCount,
-                coverage.getCombinationCount(),
-                coverage.combinations.isTruncated(),
-                experimentCount);
     }
 }

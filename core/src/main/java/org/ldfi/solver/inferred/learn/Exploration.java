@@ -1,7 +1,6 @@
 package org.ldfi.solver.inferred.learn;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,23 +9,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Stub;
 import org.ldfi.solver.inferred.fit.Row;
+import org.ldfi.solver.inferred.model.Access;
 import org.ldfi.solver.inferred.model.Script;
-import org.ldfi.solver.inferred.model.Timing;
 import org.ldfi.solver.inferred.model.Trace;
+import org.ldfi.solver.inferred.model.Values;
 
-/** Gives each attempt of each handler each possible result, and a few delays. That yields the rows for the first models. */
+/** Gives each attempt of each handler each possible result and a few delays, and makes each counter test true. That yields the rows for the first models. */
 final class Exploration implements Stage {
-    /** The normal execution is repeated, which shows whether the target's times are noisy. */
-    private static final int NORMAL_RUN_COUNT = 4;
-
+    /** Enough to tell a sum of delays from their maximum, before the tests correct what is left. */
     private static final int RANDOM_DELAY_RUN_COUNT = 12;
     /** How many further attempts fail with the first, so that one round finds a whole chain of retries. */
     private static final int CHAIN_LENGTH = 8;
 
+    /** One attempt and 100 retries. A call with more is taken to retry for ever. */
     private static final int MAX_ATTEMPT_NUMBER = 101;
     /** How often a script is repeated because calls that had no stub yet reached their callees. */
     private static final int MAX_FORWARDED_COUNT = 200;
@@ -39,6 +37,9 @@ final class Exploration implements Stage {
         /** For each attempt, the stubs under which it was first made. */
         private final Map<String, Map<String, Stub>> stubsByAttempt = new LinkedHashMap<>();
 
+        /** For each counter test, the stubs under which it was first made. */
+        private final Map<String, Map<String, Stub>> stubsByTest = new LinkedHashMap<>();
+
         private int scannedRowCount;
         private int forwardedCount;
         private boolean hasRandomDelays;
@@ -50,64 +51,51 @@ final class Exploration implements Stage {
 
     @Override
     public void planQueries(Round round) {
-        for (HandlerRecord record : List.copyOf(knowledge.getRecords())) {
+        for (HandlerRecord record : knowledge.listRecords()) {
             Progress progress = progressByRecord.computeIfAbsent(record, key -> new Progress());
             if (record.handler.findNormalValue() == null) {
                 // The handler is reached only under faults. Its first run has no stubs, and so shows its callees too.
                 Script script = record.createScript(Map.of());
-                round.addQuery(
-                        Query.createRecording(script),
+                round.addRecording(
+                        script,
                         knowledge.normalSpanCount / 4,
-                        reports -> knowledge.discoverHandlers(
-                                script.site(), reports.get(0).trace(), script.invocation()));
+                        trace -> knowledge.discoverHandlers(script.site(), trace));
             } else if (record.updateCallStubs()) {
-                List<Map<String, Stub>> stubs = listStubs(record, progress);
-                knowledge.addQueries(
-                        round,
-                        stubs.stream()
-                                .map(each -> Query.createRecording(record.createScript(each)))
-                                .toList(),
-                        Round.ALL_REPORTS,
-                        (query, report) -> acceptTrace(progress, query.getLastScript(), report.trace()));
+                for (Map<String, Stub> stubs : listStubs(record, progress)) {
+                    Script script = record.createScript(stubs);
+                    knowledge.addRecording(round, script, trace -> acceptTrace(progress, script, trace));
+                }
             }
         }
     }
 
     private void acceptTrace(Progress progress, Script script, Trace trace) {
-        if (!knowledge.addRow(script, trace, false)) {
+        if (!knowledge.addRow(script, trace)) {
             progress.askedStubs.remove(script.invocation().stubs());
             if (++progress.forwardedCount > MAX_FORWARDED_COUNT * (1 + progress.stubsByAttempt.size())) {
-                knowledge.reportObstacle(
-                        "calls of " + script.site().getHandler().getLabel() + " keep passing their stubs");
+                throw new ModelException(knowledge.getRecord(script.site()), "its calls keep ignoring their stubs");
             }
         }
     }
 
-    private List<Map<String, Stub>> listStubs(HandlerRecord record, Progress progress) {
+    private static List<Map<String, Stub>> listStubs(HandlerRecord record, Progress progress) {
         if (record.rows.isEmpty()) {
-            return Collections.nCopies(knowledge.isRealTime() ? 1 : NORMAL_RUN_COUNT, Map.of());
+            return List.of(Map.of());
         }
-        record.freshRows.values().stream().skip(progress.scannedRowCount).forEach(row -> noteAttempts(row, progress));
-        progress.scannedRowCount = record.freshRows.size();
+        record.rows.values().stream().skip(progress.scannedRowCount).forEach(row -> noteAttempts(row, progress));
+        progress.scannedRowCount = record.rows.size();
         List<Map<String, Stub>> stubs = new ArrayList<>();
         Map<String, Long> maxDelaysMs = new LinkedHashMap<>();
         progress.stubsByAttempt.forEach((name, prefix) -> {
             addResults(record, name, prefix, stubs);
-            Row dropped = record.freshRows.get(extendStubs(prefix, name, Stub.DROP));
+            Row dropped = record.rows.get(extendStubs(prefix, name, Stub.DROP));
             Trace.Attempt attempt = dropped == null ? null : dropped.trace().findAttempt(name);
-            Row refused = record.freshRows.get(extendStubs(prefix, name, Stub.REFUSAL));
+            Row refused = record.rows.get(extendStubs(prefix, name, Stub.REFUSAL));
             Trace.Attempt quick = refused == null ? null : refused.trace().findAttempt(name);
             if (attempt != null && quick != null) {
                 long maxDelayMs = attempt.endMs() - attempt.startMs() - (quick.endMs() - quick.startMs());
-                maxDelaysMs.put(
-                        name,
-                        Math.max(
-                                0,
-                                knowledge.timing.limitDelay(maxDelayMs) - (knowledge.timing == Timing.NOISY ? 1 : 0)));
-                long limitMs = maxDelaysMs.merge(name, knowledge.getMaxSessionMs() / 2, Math::min);
-                if (!knowledge.isSurvey() || parseNumber(name) <= 1) {
-                    addDelays(record, name, prefix, limitMs, stubs);
-                }
+                maxDelaysMs.put(name, Math.max(0, maxDelayMs));
+                addDelays(record, name, prefix, Math.max(0, maxDelayMs), stubs);
             }
         });
         progress.stubsByAttempt.forEach((name, prefix) -> {
@@ -115,10 +103,7 @@ final class Exploration implements Stage {
                 addPredecessorDelays(record, prefix, maxDelaysMs, stubs);
             }
         });
-        // In such rows parallel calls race for shared state, which only the model of a large system has.
-        if (knowledge.isRealTime() && !knowledge.isLargeRealSystem) {
-            addUniformFaults(record, progress.stubsByAttempt.keySet(), stubs);
-        }
+        progress.stubsByTest.forEach((name, prefix) -> stubs.add(extendStubs(prefix, name, Values.TRUE_TEST)));
         stubs.removeIf(each -> !progress.askedStubs.add(each));
         if (stubs.isEmpty() && !progress.hasRandomDelays && !maxDelaysMs.isEmpty()) {
             progress.hasRandomDelays = true;
@@ -129,24 +114,32 @@ final class Exploration implements Stage {
 
     private static void noteAttempts(Row row, Progress progress) {
         for (Trace.Attempt attempt : row.trace().attempts()) {
-            if (!progress.stubsByAttempt.containsKey(attempt.name())) {
-                Map<String, Stub> prefix = new HashMap<>(row.invocation().stubs());
-                prefix.keySet().removeIf(name -> {
-                    Trace.Attempt other = row.trace().findAttempt(name);
-                    return other == null || other.startMs() >= attempt.startMs();
-                });
-                progress.stubsByAttempt.put(attempt.name(), prefix);
+            progress.stubsByAttempt.computeIfAbsent(attempt.name(), name -> selectEarlierStubs(row, attempt.startMs()));
+        }
+        for (Trace.CounterAccess access : row.trace().accesses()) {
+            if (access.operation().kind() == Access.Kind.TEST) {
+                progress.stubsByTest.computeIfAbsent(access.name(), name -> selectEarlierStubs(row, access.timeMs()));
             }
         }
     }
 
-    private void addResults(
+    /** Returns the stubs of {@code row} that may have caused what it did at {@code timeMs}. */
+    private static Map<String, Stub> selectEarlierStubs(Row row, long timeMs) {
+        Map<String, Stub> stubs = new HashMap<>(row.invocation().stubs());
+        stubs.keySet().removeIf(name -> {
+            Trace.Attempt attempt = row.trace().findAttempt(name);
+            Trace.CounterAccess test = row.trace().findAccess(name);
+            return attempt == null ? test == null || test.timeMs() > timeMs : attempt.startMs() >= timeMs;
+        });
+        return stubs;
+    }
+
+    private static void addResults(
             HandlerRecord record, String name, Map<String, Stub> prefix, List<Map<String, Stub>> stubs) {
         String callName = Invocation.getCallName(name);
         int number = parseNumber(name);
         if (number > MAX_ATTEMPT_NUMBER) {
-            record.distrustModel("it makes more than " + MAX_ATTEMPT_NUMBER + " attempts of " + callName);
-            return;
+            throw new ModelException(record, "it makes more than " + MAX_ATTEMPT_NUMBER + " attempts of " + callName);
         }
         record.listDeviations(callName).forEach(choice -> stubs.add(extendStubs(prefix, name, choice)));
         for (Stub choice : number == 1 ? record.listDeviations(callName) : List.<Stub>of()) {
@@ -154,40 +147,22 @@ final class Exploration implements Stage {
             for (int later = 1; later <= CHAIN_LENGTH; later++) {
                 chain.put(callName + "@" + later, choice);
             }
-            // A chain of timeouts would hold up its round for their sum.
-            if (!knowledge.isLargeRealSystem || !choice.equals(Stub.DROP)) {
-                stubs.add(chain);
-            }
-        }
-    }
-
-    /** A row in which all attempts fail alike shows many events at once, which shortens the search for shared state. */
-    private static void addUniformFaults(HandlerRecord record, Set<String> names, List<Map<String, Stub>> stubs) {
-        for (Stub stub : record.faultStubs) {
-            stubs.add(names.stream().collect(Collectors.toMap(name -> name, name -> stub)));
-        }
-        // With each call left out in turn, a rule for such a row gets exactly the conditions that it needs.
-        for (String callName : record.calleesByCall.keySet()) {
-            stubs.add(names.stream()
-                    .filter(name -> !Invocation.getCallName(name).equals(callName))
-                    .collect(Collectors.toMap(name -> name, name -> Stub.REFUSAL)));
+            stubs.add(chain);
         }
     }
 
     /** A short delay shows who waits for the attempt. The longest one shows who does not, and finds deadlines. */
-    private void addDelays(
+    private static void addDelays(
             HandlerRecord record,
             String name,
             Map<String, Stub> prefix,
             long maxDelayMs,
             List<Map<String, Stub>> stubs) {
         long normalMs = record.getNormalTrace().durationMs();
-        // Rounded to a power of two, so that noise does not give handlers that behave alike different probes.
-        long shortMs = 2 * Long.highestOneBit(normalMs + knowledge.timing.getToleranceMs(0) + 1);
+        // Rounded to a power of two, so that handlers which behave nearly alike get equal probes.
+        long shortMs = 2 * Long.highestOneBit(normalMs + 1);
         Stub normal = Objects.requireNonNull(record.findCallStub(Invocation.getCallName(name)));
-        for (long delayMs : parseNumber(name) > 1
-                ? List.of(maxDelayMs)
-                : knowledge.isRealTime() ? List.of(shortMs, maxDelayMs) : List.of(1L, 3L, shortMs, maxDelayMs)) {
+        for (long delayMs : parseNumber(name) > 1 ? List.of(maxDelayMs) : List.of(1L, 3L, shortMs, maxDelayMs)) {
             stubs.add(extendStubs(prefix, name, normal.withDelay(Math.min(delayMs, maxDelayMs))));
         }
     }

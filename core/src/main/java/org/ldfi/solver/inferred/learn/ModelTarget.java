@@ -19,8 +19,6 @@ import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 import org.ldfi.solver.inferred.learn.RequestClasses.RequestClass;
 import org.ldfi.solver.inferred.model.Execution;
-import org.ldfi.solver.inferred.model.FinalCheck;
-import org.ldfi.solver.inferred.model.NetworkMode;
 import org.ldfi.solver.inferred.model.Script;
 import org.ldfi.solver.inferred.model.Simulation;
 import org.ldfi.solver.inferred.model.Site;
@@ -34,13 +32,12 @@ import org.ldfi.solver.inferred.model.StructuredTrace;
 public final class ModelTarget implements Target {
     private static final String REQUEST_KEY = "class";
 
-    private final List<FinalCheck> finalChecks;
     private final SiteDigests digests;
     private final List<RequestClass> classes;
     private final Map<String, Site> sitesByInput = new HashMap<>();
 
-    public ModelTarget(List<RequestClass> requestClasses, List<FinalCheck> finalChecks, SiteDigests digests) {
-        this.finalChecks = finalChecks;
+    ModelTarget(List<RequestClass> requestClasses, SiteDigests digests) {
+
         this.digests = digests;
         Map<Long, RequestClass> merged = new LinkedHashMap<>();
         for (RequestClass each : requestClasses) {
@@ -71,23 +68,19 @@ public final class ModelTarget implements Target {
     }
 
     /** Returns the groups of the campaign's requests that the model's request {@code index} stands for. */
-    public BitSet getGroups(int index) {
+    BitSet getGroups(int index) {
         return classes.get(index).groups();
     }
 
     Script createRun(int index, FaultSet faults) {
         Site client = classes.get(index).client();
-        return Knowledge.createWholeRun(client, client.getRequest(), faults, Map.of());
+        return Script.ofWholeRun(client, client.getRequest(), faults);
     }
 
     @Override
     public Evidence run(Experiment experiment) {
         return StructuredTrace.createEvidence(
-                Simulation.predictSession(
-                                List.of(createRun(parseIndex(experiment.request()), experiment.faults())), finalChecks)
-                        .get(0),
-                finalChecks,
-                digests);
+                Simulation.predictScript(createRun(parseIndex(experiment.request()), experiment.faults())), digests);
     }
 
     @Override
@@ -110,11 +103,10 @@ public final class ModelTarget implements Target {
         Set<String> trueTests = Objects.requireNonNull(session.trueTests()).stream()
                 .map(path -> path.substring(path.lastIndexOf('/') + 1))
                 .collect(Collectors.toSet());
-        Execution execution = Simulation.predictSession(
-                        List.of(new Script(site, invocation)), finalChecks, NetworkMode.EMULATED, trueTests)
-                .get(0);
+        Execution execution = Simulation.predictInvocation(
+                site, invocation, name -> trueTests.contains(StructuredTrace.formatSpanName(name)));
         return callee == null
-                ? StructuredTrace.createEvidence(execution, finalChecks, digests)
+                ? StructuredTrace.createEvidence(execution, digests)
                 : StructuredTrace.createHandlerEvidence(execution, digests);
     }
 

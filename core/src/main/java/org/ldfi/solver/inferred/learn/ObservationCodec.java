@@ -3,6 +3,7 @@ package org.ldfi.solver.inferred.learn;
 import java.util.List;
 import org.ldfi.model.Interner;
 import org.ldfi.solver.inferred.learn.Query.Report;
+import org.ldfi.solver.inferred.model.Access;
 import org.ldfi.solver.inferred.model.Trace;
 import org.ldfi.solver.inferred.proto.Observation;
 import org.ldfi.solver.inferred.proto.TraceMessage;
@@ -16,7 +17,6 @@ final class ObservationCodec {
         observation
                 .addReportsBuilder()
                 .setQueryIndex(queryIndex)
-                .setTracedIndex(report.tracedIndex())
                 .setPathPrefix(report.pathPrefix())
                 .setTrace(encodeTrace(report.trace()));
     }
@@ -42,6 +42,15 @@ final class ObservationCodec {
             Trace callee = attempt.callee();
             message.addAttempts(callee == null ? builder : builder.setCallee(encodeTrace(callee)));
         }
+        for (Trace.CounterAccess access : trace.accesses()) {
+            message.addAccessesBuilder()
+                    .setName(strings.internValue(access.name()))
+                    .setKind(access.operation().kind().ordinal())
+                    .setKey(strings.internValue(access.operation().key()))
+                    .setAtLeast(access.operation().atLeast())
+                    .setValue(strings.internValue(access.value()))
+                    .setTimeMs(access.timeMs());
+        }
         return message.build();
     }
 
@@ -57,6 +66,17 @@ final class ObservationCodec {
                         attempt.getForwarded(),
                         attempt.hasCallee() ? decodeTrace(attempt.getCallee(), strings) : null))
                 .toList();
-        return new Trace(strings.get(message.getValue()), message.getDurationMs(), attempts, !message.getIncomplete());
+        List<Trace.CounterAccess> accesses = message.getAccessesList().stream()
+                .map(access -> new Trace.CounterAccess(
+                        strings.get(access.getName()),
+                        new Access.Operation(
+                                Access.Kind.values()[access.getKind()],
+                                strings.get(access.getKey()),
+                                access.getAtLeast()),
+                        strings.get(access.getValue()),
+                        access.getTimeMs()))
+                .toList();
+        return new Trace(
+                strings.get(message.getValue()), message.getDurationMs(), attempts, accesses, !message.getIncomplete());
     }
 }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.ldfi.solver.inferred.model.Digests;
 import org.ldfi.solver.inferred.model.Execution;
 import org.ldfi.solver.inferred.model.Script;
+import org.ldfi.solver.inferred.model.Simulation;
 
 /**
  * The sessions of a failed batch that went as predicted. One for which the corrected model predicts the same need not run again,
@@ -23,7 +24,7 @@ final class PassedSessions {
     }
 
     /** {@code reportedIndexes} is sorted. A probe that has reported {@code maxReportCount} sessions checks no later one. */
-    void addSessions(int count, IntFunction<List<Script>> sessions, List<Integer> reportedIndexes, int maxReportCount) {
+    void addSessions(int count, IntFunction<Script> sessions, List<Integer> reportedIndexes, int maxReportCount) {
         BitSet passed = new BitSet();
         passed.set(0, count);
         for (int position = 0; position < reportedIndexes.size(); position++) {
@@ -40,17 +41,17 @@ final class PassedSessions {
     }
 
     /** Returns the indexes, below {@code count}, of the sessions that have not passed with their current prediction. */
-    int[] listUntested(int count, IntFunction<List<Script>> sessions) {
+    int[] listUntested(int count, IntFunction<Script> sessions) {
         return IntStream.range(0, count)
                 .parallel()
                 .filter(index -> digests.isEmpty() || !digests.contains(digestSession(sessions.apply(index))))
                 .toArray();
     }
 
-    /** The predicted results and times of the attempts determine the stubs that took effect. */
-    private long digestSession(List<Script> session) {
-        Execution execution = knowledge.predictSession(session).get(0);
-        long digest = Digests.mixString(Digests.mixLong(session.size(), execution.getEndMs()), execution.getValue());
+    /** The predicted results and times of the attempts and accesses determine the stubs that took effect. */
+    private static long digestSession(Script script) {
+        Execution execution = Simulation.predictScript(script);
+        long digest = Digests.mixString(execution.getEndMs(), execution.getValue() + execution.listAccesses());
         for (Execution.Attempt attempt : execution.listAttempts()) {
             digest = Digests.mixLong(Digests.mixLong(digest, attempt.getStartMs()), attempt.getEndMs());
             digest = Digests.mixString(

@@ -5,73 +5,41 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import org.ldfi.model.Invocation;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Results;
+import org.ldfi.solver.inferred.model.Execution;
+import org.ldfi.solver.inferred.model.Mismatch;
 import org.ldfi.solver.inferred.model.Script;
+import org.ldfi.solver.inferred.model.Simulation;
 import org.ldfi.solver.inferred.model.Trace;
 
 /**
  * One session of a probe.
  *
- * @param check runs on the worker that ran the probe, on the traces of the traced scripts. It returns only what the learner
- *     must see of them, so that millions of expected traces never reach the log
+ * @param check runs on the worker that ran the probe. It returns only what the learner must see of the trace, so that millions of
+ *     expected traces never reach the log
  */
-public record Query(List<Script> scripts, Function<List<Trace>, List<Report>> check, Role role) {
-    /** What the session is for. */
-    public enum Role {
-        /** It has no prediction. */
-        MEASUREMENT,
-        /** It has a report only if it differs from its prediction. */
-        TEST,
-        /** A test of one combination of call results. */
-        COVERAGE
-    }
-
-    public Query(List<Script> scripts, Function<List<Trace>, List<Report>> check) {
-        this(scripts, check, Role.MEASUREMENT);
-    }
-
-    Query withRole(Role newRole) {
-        return new Query(scripts, check, newRole);
-    }
-
-    /** {@code trace} is the execution under {@code pathPrefix}, which is empty for that of the traced script itself. */
-    public record Report(int tracedIndex, String pathPrefix, Trace trace) {
-        /** Reports the whole run {@code trace} unless it has passed. */
-        static List<Report> ofFailure(Trace trace) {
-            return trace.isComplete() && trace.value().equals(Results.PASS) ? List.of() : ofOwnTrace(trace);
-        }
-
-        static List<Report> ofOwnTrace(Trace trace) {
-            return List.of(new Report(0, "", trace.withoutCallees()));
-        }
-    }
-
-    /** Returns the session that runs {@code warmUp} without tracing it, and then {@code traced}. */
-    static List<Script> listScripts(List<Script> warmUp, List<Script> traced) {
-        List<Script> scripts = new ArrayList<>(warmUp.size() + traced.size());
-        warmUp.forEach(each -> scripts.add(each.withMode(Invocation.Mode.UNTRACED)));
-        scripts.addAll(traced);
-        return scripts;
-    }
-
-    List<Script> listTracedScripts() {
-        return scripts.size() == 1
-                ? scripts
-                : scripts.stream()
-                        .filter(script -> script.invocation().isTraced())
-                        .toList();
-    }
-
-    /** Returns the last script, which in most queries is the only traced one. */
-    Script getLastScript() {
-        return scripts.get(scripts.size() - 1);
-    }
+record Query(Script script, Function<Trace, @Nullable Report> check) {
+    /** {@code trace} is the execution under {@code pathPrefix}, which is empty for that of the script itself. */
+    record Report(String pathPrefix, Trace trace) {}
 
     /** Returns a query that reports its trace, with the first execution of each callee that it reached. */
     static Query createRecording(Script script) {
-        return new Query(
-                List.of(script), traces -> List.of(new Report(0, "", pruneTrace(traces.get(0), new HashSet<>()))));
+        return new Query(script, trace -> new Report("", pruneTrace(trace, new HashSet<>())));
+    }
+
+    /** Returns a query that reports the first execution which differs from its prediction. */
+    static Query createTest(Script script) {
+        return new Query(script, trace -> {
+            Execution predicted = Simulation.predictScript(script);
+            // A whole run that is predicted to fail may fail by losing its spans.
+            if (!trace.isComplete()
+                    && (script.forcesTests() || predicted.getValue().equals(Results.PASS))) {
+                return new Report("", trace.withoutCallees());
+            }
+            Mismatch mismatch = Mismatch.findFirst(predicted, trace);
+            return mismatch == null ? null : new Report(mismatch.pathPrefix(), mismatch.trace());
+        });
     }
 
     private static Trace pruneTrace(Trace trace, Set<String> seenInputs) {

@@ -1,19 +1,18 @@
 package org.ldfi.solver.inferred.learn;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import org.ldfi.solver.inferred.model.HandlerModel;
 import org.ldfi.solver.inferred.model.Script;
-import org.ldfi.solver.inferred.model.StateAccess;
 
 /**
  * Tests each model with many deviations at once, far more than k faults cause. That completes nothing, but it turns rules that
  * fit the first rows by chance into general ones, before more expensive tests meet them.
  */
 final class RandomTests implements Stage {
+    // These limit what a wrong model costs here. The coverage finds whatever they let through.
     private static final int TESTS_PER_CALL = 100;
     private static final int MAX_TEST_COUNT = 2000;
     private static final int MAX_PASS_COUNT = 5;
@@ -40,33 +39,17 @@ final class RandomTests implements Stage {
                 continue;
             }
             long seed = new SplittableRandom(record.computeSeed() + passCount).nextLong();
-            int count = Math.min(
-                    MAX_TEST_COUNT, record.calleesByCall.size() * (knowledge.isRealTime() ? 1 : TESTS_PER_CALL));
+            IntFunction<Script> scripts =
+                    index -> record.createScript(record.drawStubs(new SplittableRandom(seed + index)));
             round.addBatch(
-                    count,
-                    index -> knowledge.createTest(drawSession(record, new SplittableRandom(seed + index))),
-                    index -> knowledge.estimateSpanCount(drawSession(record, new SplittableRandom(seed + index))),
+                    Math.min(MAX_TEST_COUNT, record.calleesByCall.size() * TESTS_PER_CALL),
+                    index -> Query.createTest(scripts.apply(index)),
+                    index -> knowledge.estimateSpanCount(scripts.apply(index)),
                     MAX_REPORT_COUNT,
-                    reports -> reports.forEach((index, list) -> {
+                    reports -> reports.forEach((index, report) -> {
                         failedPassCounts.put(record, passCount + 1);
-                        corrections.acceptReports(
-                                knowledge.createTest(drawSession(record, new SplittableRandom(seed + index))), list);
+                        corrections.acceptReport(scripts.apply(index), report);
                     }));
         }
-    }
-
-    private List<Script> drawSession(HandlerRecord record, SplittableRandom random) {
-        List<Script> warmUp = new ArrayList<>();
-        List<StateAccess.Gate> gates =
-                List.copyOf(record.handler.getState().getGates().values());
-        while (!gates.isEmpty() && random.nextInt(5) < 2) {
-            StateAccess.Gate gate = gates.get(random.nextInt(gates.size()));
-            warmUp.addAll(knowledge
-                    .counters
-                    .get(gate.counter())
-                    .getWriter()
-                    .repeatScript(1 + random.nextInt(gate.threshold())));
-        }
-        return Query.listScripts(warmUp, List.of(record.createScript(record.drawStubs(random))));
     }
 }

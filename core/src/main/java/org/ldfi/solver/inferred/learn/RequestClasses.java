@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Request;
@@ -21,7 +20,7 @@ import org.ldfi.solver.inferred.model.Trace;
  * Sorts the requests into classes under which the client sends the same messages, and runs each class once without a fault.
  * The first sorting is a guess. {@link Conformance} tests every request against its class, and moves those that differ.
  */
-public final class RequestClasses implements Stage {
+final class RequestClasses implements Stage {
     /** Up to this many distinct requests, each has a class of its own. */
     private static final int MAX_UNMERGED_COUNT = 8;
 
@@ -32,7 +31,7 @@ public final class RequestClasses implements Stage {
     private boolean isSorted;
 
     /** {@code groups} holds numbers of {@link RequestGroups}. The first is the client's own request. */
-    public record RequestClass(Site client, BitSet groups) {}
+    record RequestClass(Site client, BitSet groups) {}
 
     RequestClasses(Knowledge knowledge) {
         this.knowledge = knowledge;
@@ -40,11 +39,11 @@ public final class RequestClasses implements Stage {
         addClass(List.of(0));
     }
 
-    public List<RequestClass> getClasses() {
+    List<RequestClass> getClasses() {
         return classes;
     }
 
-    public Request getRequest(int group) {
+    Request getRequest(int group) {
         return groups.getFirstRequest(group);
     }
 
@@ -52,47 +51,43 @@ public final class RequestClasses implements Stage {
         return groups.expandGroups(members);
     }
 
-    public int getGroupCount() {
+    int getGroupCount() {
         return groups.getGroupCount();
     }
 
-    int findGroup(Request request) {
-        return groups.findGroup(request);
-    }
-
-    public Site findClient(Request request) {
+    /** Returns the whole run of {@code request}, which must be the first of its group. */
+    Script createRun(Request request, FaultSet faults) {
         int group = groups.findGroup(request);
-        return classes.stream()
-                .filter(each -> group >= 0 && each.groups().get(group))
-                .findFirst()
-                .orElse(classes.get(0))
-                .client();
+        return Script.ofWholeRun(
+                classes.stream()
+                        .filter(each -> each.groups().get(group))
+                        .findFirst()
+                        .orElseThrow()
+                        .client(),
+                request,
+                faults);
     }
 
     @Override
     public void planQueries(Round round) {
-        if (startedCount > 0 && !isSorted && knowledge.phase != Phase.FIRST_REQUEST_SURVEY) {
+        if (startedCount > 0 && !isSorted) {
             isSorted = true;
             sortRequests(round);
         }
         for (; startedCount < classes.size(); startedCount++) {
             Site client = classes.get(startedCount).client();
-            Script script = Knowledge.createWholeRun(client, client.getRequest(), FaultSet.EMPTY, Map.of());
-            knowledge.addQueries(round, List.of(Query.createRecording(script)), 1, (query, report) -> {
-                if (!report.trace().value().equals(Results.PASS)) {
-                    knowledge.reportObstacle("a run without a fault fails");
+            knowledge.addRecording(round, Script.ofWholeRun(client, client.getRequest(), FaultSet.EMPTY), trace -> {
+                if (!trace.value().equals(Results.PASS)) {
+                    throw new ModelException("a run without a fault fails");
                 }
-                if (client.equals(classes.get(0).client())) {
-                    knowledge.normalDurationMs = report.trace().durationMs();
-                }
-                knowledge.discoverHandlers(client, report.trace(), script.invocation());
+                knowledge.discoverHandlers(client, trace);
             });
         }
     }
 
     /** Runs the client for each request with its calls refused, which needs no recorded response. */
     private void sortRequests(Round round) {
-        if (groups.getGroupCount() <= MAX_UNMERGED_COUNT || knowledge.isRealTime()) {
+        if (groups.getGroupCount() <= MAX_UNMERGED_COUNT) {
             for (int group = 1; group < groups.getGroupCount(); group++) {
                 addClass(List.of(group));
             }
@@ -102,38 +97,25 @@ public final class RequestClasses implements Stage {
         HandlerRecord record = knowledge.getRecord(client);
         Map<String, Stub> refusals = new HashMap<>();
         record.calleesByCall.keySet().forEach(call -> refusals.put(call, Stub.REFUSAL));
-        sortRequests(
-                round,
-                request -> Query.createRecording(new Script(
+        round.addBatch(
+                groups.getGroupCount(),
+                group -> Query.createRecording(new Script(
                         client,
                         new Invocation(
-                                request,
+                                getRequest(group),
                                 null,
                                 Map.of(),
                                 refusals,
                                 FaultSet.EMPTY,
                                 Invocation.Mode.TRACED,
-                                Invocation.AFTER_PREVIOUS))),
-                4 * record.estimateSpanCount(0));
-    }
-
-    /** Sorts the requests by the client's trace, which each of {@code queries} reports at a cost of {@code spanCount}. */
-    public void sortRequests(Round round, Function<Request, Query> queries, int spanCount) {
-        if (groups.getGroupCount() <= MAX_UNMERGED_COUNT || knowledge.isRealTime()) {
-            for (int group = 1; group < groups.getGroupCount(); group++) {
-                addClass(List.of(group));
-            }
-            return;
-        }
-        round.addBatch(
-                groups.getGroupCount(),
-                group -> queries.apply(getRequest(group)),
-                group -> spanCount,
+                                Invocation.AFTER_PREVIOUS),
+                        true)),
+                group -> 4 * record.estimateSpanCount(0),
                 Round.ALL_REPORTS,
                 reports -> {
                     Map<Object, List<Integer>> parts = new LinkedHashMap<>();
-                    reports.forEach((group, list) -> parts.computeIfAbsent(
-                                    describeMessages(list.get(0).trace()), key -> new ArrayList<>())
+                    reports.forEach((group, report) -> parts.computeIfAbsent(
+                                    describeMessages(report.trace()), key -> new ArrayList<>())
                             .add(group));
                     List<List<Integer>> members = List.copyOf(parts.values());
                     members.get(0).forEach(classes.get(0).groups()::set);
@@ -142,7 +124,7 @@ public final class RequestClasses implements Stage {
     }
 
     /** Returns a key that is equal for traces with equal requests, routing and result. */
-    public static Object describeMessages(Trace trace) {
+    static Object describeMessages(Trace trace) {
         return List.of(
                 trace.value(),
                 trace.attempts().stream()
@@ -151,7 +133,7 @@ public final class RequestClasses implements Stage {
     }
 
     /** Makes a new class of {@code members}, which leave their former class. */
-    public void addClass(List<Integer> members) {
+    void addClass(List<Integer> members) {
         BitSet moved = new BitSet();
         members.forEach(moved::set);
         classes.forEach(each -> each.groups().andNot(moved));

@@ -2,17 +2,21 @@ package org.ldfi.solver.inferred.learn;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.ldfi.solver.inferred.learn.Query.Report;
+import org.ldfi.solver.inferred.model.Digests;
+import org.ldfi.solver.inferred.model.Script;
+import org.ldfi.solver.inferred.model.Trace;
 
 /** The queries that run between two plans, packed in order into probes of a limited number of spans. */
-public final class Round {
+final class Round {
     /** For a batch all of whose reports are needed. */
-    public static final int ALL_REPORTS = Integer.MAX_VALUE;
+    static final int ALL_REPORTS = Integer.MAX_VALUE;
 
     private final int firstProbeId;
     private final int maxSpanCount;
@@ -24,8 +28,8 @@ public final class Round {
     private record Batch(
             IntFunction<Query> queries,
             int maxReportCount,
-            SortedMap<Integer, List<Report>> reports,
-            Consumer<SortedMap<Integer, List<Report>>> receiver) {}
+            SortedMap<Integer, Report> reports,
+            Consumer<SortedMap<Integer, Report>> receiver) {}
 
     private record Slice(Batch batch, int from, int to) {}
 
@@ -37,22 +41,23 @@ public final class Round {
         this.maxSpanCount = maxSpanCount;
     }
 
-    void addQuery(Query query, int spanCount, Consumer<List<Report>> receiver) {
+    void addRecording(Script script, int spanCount, Consumer<Trace> receiver) {
         addBatch(
                 1,
-                index -> query,
+                index -> Query.createRecording(script),
                 index -> spanCount,
                 ALL_REPORTS,
-                reports -> receiver.accept(reports.getOrDefault(0, List.of())));
+                reports ->
+                        receiver.accept(Objects.requireNonNull(reports.get(0)).trace()));
     }
 
     /** Adds {@code size} queries. When the round has run, {@code receiver} gets their reports, in the order of these calls. */
-    public void addBatch(
+    void addBatch(
             int size,
             IntFunction<Query> queries,
             IntUnaryOperator spanCounts,
             int maxReportCount,
-            Consumer<SortedMap<Integer, List<Report>>> receiver) {
+            Consumer<SortedMap<Integer, Report>> receiver) {
         Batch batch = new Batch(queries, maxReportCount, new TreeMap<>(), receiver);
         batches.add(batch);
         for (int from = 0, to = 0; from < size; from = to) {
@@ -68,7 +73,7 @@ public final class Round {
     }
 
     /** Runs {@code callback} after the receivers of the queries added so far, if the round has any. */
-    public void addCallback(Runnable callback) {
+    void addCallback(Runnable callback) {
         addBatch(0, List.<Query>of()::get, index -> 0, 0, reports -> callback.run());
     }
 
@@ -76,13 +81,27 @@ public final class Round {
         return firstProbeId;
     }
 
-    public int getProbeCount() {
+    int getProbeCount() {
         return probes.size();
     }
 
     /** Returns the id of the probe that holds the query added last. */
-    public int getLastProbeId() {
+    int getLastProbeId() {
         return firstProbeId + probes.size() - 1;
+    }
+
+    /** Returns a digest of how the queries are packed, and of the first query of each batch in each probe. */
+    long computeDigest() {
+        long digest = firstProbeId;
+        for (List<Slice> slices : probes) {
+            for (Slice slice : slices) {
+                digest = Digests.mixLong(
+                        Digests.mixLong(digest, slice.to()),
+                        slice.batch().queries().apply(slice.from()).script().computeDigest());
+            }
+            digest = Digests.mixLong(digest, slices.size());
+        }
+        return digest;
     }
 
     boolean hasProbe(int probeId) {
@@ -108,10 +127,7 @@ public final class Round {
         int offset = queryIndex;
         for (Slice slice : probes.get(probeId - firstProbeId)) {
             if (offset < slice.to() - slice.from()) {
-                slice.batch()
-                        .reports()
-                        .computeIfAbsent(slice.from() + offset, key -> new ArrayList<>())
-                        .add(report);
+                slice.batch().reports().put(slice.from() + offset, report);
                 return;
             }
             offset -= slice.to() - slice.from();

@@ -15,7 +15,6 @@ import org.ldfi.solver.inferred.fit.Row;
 import org.ldfi.solver.inferred.model.Decision;
 import org.ldfi.solver.inferred.model.HandlerModel;
 import org.ldfi.solver.inferred.model.Node;
-import org.ldfi.solver.inferred.model.Timing;
 import org.ldfi.solver.inferred.model.Trace;
 
 /**
@@ -43,21 +42,17 @@ final class SiblingModels implements Stage {
         return member == null || member.group().isEmpty() ? List.of(record) : member.group();
     }
 
-    /** Returns the first trusted handler of each group. */
+    /** Returns the first handler of each group. */
     List<HandlerRecord> listLeaders() {
-        return knowledge.listTrustedRecords().stream()
-                .filter(record -> getGroup(record).stream()
-                        .filter(HandlerRecord::isTrusted)
-                        .findFirst()
-                        .orElseThrow()
-                        .equals(record))
+        return knowledge.listRecords().stream()
+                .filter(record -> getGroup(record).get(0).equals(record))
                 .toList();
     }
 
     @Override
     public void planQueries(Round round) {
         Set<String> changedLabels = new HashSet<>();
-        for (HandlerRecord record : knowledge.listTrustedRecords()) {
+        for (HandlerRecord record : knowledge.listRecords()) {
             HandlerModel model = record.handler.getModel();
             if (!members.containsKey(record)
                     || !getMember(record).assignedModel().equals(model)) {
@@ -95,7 +90,7 @@ final class SiblingModels implements Stage {
 
     private List<List<HandlerRecord>> listGroups(Set<String> labels) {
         Map<Object, List<List<HandlerRecord>>> groupsByKey = new LinkedHashMap<>();
-        for (HandlerRecord record : knowledge.listTrustedRecords()) {
+        for (HandlerRecord record : knowledge.listRecords()) {
             if (labels.contains(record.handler.getLabel())) {
                 List<List<HandlerRecord>> groups =
                         groupsByKey.computeIfAbsent(createKey(record), key -> new ArrayList<>());
@@ -109,7 +104,7 @@ final class SiblingModels implements Stage {
         return groupsByKey.values().stream().flatMap(List::stream).toList();
     }
 
-    /** Siblings have equal state, attempts and delays. Under noise, only their separate fits can show equal delays. */
+    /** Siblings have equal accesses, attempts and delays. */
     private Object createKey(HandlerRecord record) {
         if (record.correctionCount > MAX_CORRECTION_COUNT
                 || record.calleesByCall.isEmpty()
@@ -119,9 +114,9 @@ final class SiblingModels implements Stage {
         HandlerModel model = getMember(record).ownModel();
         return List.of(
                 record.handler.getLabel(),
-                record.handler.getState().getGates(),
-                record.handler.getState().getEarlyTestedCalls(),
-                record.handler.getState().getWrites(),
+                model.getAccesses().stream()
+                        .map(access -> List.of(access.name(), access.operation()))
+                        .collect(Collectors.toSet()),
                 collectDelays(model.getResult()),
                 model.getSteps().stream()
                         .map(step -> List.of(
@@ -138,13 +133,12 @@ final class SiblingModels implements Stage {
         return decision.streamActions().map(Decision.Action::delayMs).collect(Collectors.toSet());
     }
 
-    private boolean agreesOnRows(HandlerRecord left, HandlerRecord right) {
-        return left.freshRows.entrySet().stream().allMatch(entry -> {
+    private static boolean agreesOnRows(HandlerRecord left, HandlerRecord right) {
+        return left.rows.entrySet().stream().allMatch(entry -> {
             Trace trace = entry.getValue().trace();
-            Row other = right.freshRows.get(entry.getKey());
+            Row other = right.rows.get(entry.getKey());
             return other == null
-                    || (trace.withoutInputs().matchesResults(other.trace().withoutInputs())
-                            && (knowledge.timing != Timing.EXACT || trace.matchesTimes(other.trace())));
+                    || trace.withoutInputs().matchesTrace(other.trace().withoutInputs());
         });
     }
 
@@ -153,17 +147,13 @@ final class SiblingModels implements Stage {
         if (group.size() == 1) {
             return getMember(first).ownModel();
         }
-        Set<Map<String, Stub>> seenStubs = new HashSet<>(first.freshRows.keySet());
+        Set<Map<String, Stub>> seenStubs = new HashSet<>();
         List<Row> rows = group.stream()
-                .flatMap(record -> record.rows.stream()
-                        .filter(row -> record.equals(first)
-                                || row.isWarm()
-                                || seenStubs.add(row.invocation().stubs())))
+                .flatMap(record -> record.rows.values().stream())
+                .filter(row -> seenStubs.add(row.invocation().stubs()))
                 .map(row -> row.withTrace(row.trace().withoutInputs()))
                 .toList();
-        return new HandlerFitter(rows, first.handler.getState(), knowledge.timing)
-                .fitModel()
-                .model();
+        return new HandlerFitter(rows).fitModel();
     }
 
     private Member getMember(HandlerRecord record) {

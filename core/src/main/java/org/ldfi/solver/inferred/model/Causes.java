@@ -1,65 +1,117 @@
 package org.ldfi.solver.inferred.model;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Outcome;
-import org.ldfi.solver.inferred.model.Execution.Attempt;
+import org.ldfi.model.Results;
 
-/**
- * Follows a predicted failure down to its origin. It decides only how failing sets are grouped into findings.
- *
- * @param counterNames the name of each counter, for messages
- */
-public record Causes(IntFunction<String> counterNames) {
-    /** Returns the cause of the failing whole run {@code client}. */
-    public Cause findCause(Execution client) {
-        FinalCheck check = client.failedCheck;
-        if (check == null) {
-            return followResult(client);
+/** Follows a predicted failure down to its origin. It decides only how failing sets are grouped into findings. */
+public final class Causes {
+    private final Execution execution;
+    private final HandlerModel model;
+    /** The features of the calls, deadlines and counter tests that have their predicted results. All others are normal. */
+    private final BitSet culprits = new BitSet();
+
+    /** Finds a minimal set of culprits that gives the handler's result. */
+    private Causes(Execution execution) {
+        this.execution = execution;
+        model = execution.site.getModel();
+        model.getNodes().stream()
+                .filter(node -> node instanceof Node.Call || node instanceof Node.Deadline)
+                .forEach(node -> culprits.set(node.getFeature()));
+        model.getAccesses().stream().filter(Access::isTest).forEach(test -> culprits.set(test.feature()));
+        for (int feature = culprits.length() - 1; feature >= 0; feature = culprits.previousSetBit(feature - 1)) {
+            culprits.clear(feature);
+            culprits.set(feature, !evaluateResult().equals(execution.value));
         }
-        String relation = check.isMinimum() ? "final count below " : "final count at least ";
-        return new Cause(Outcome.VIOLATION, "", counterNames.apply(check.counter()), relation + check.threshold());
     }
 
-    /** Finds a minimal set of calls and deadlines that gives the handler's result when all the others are normal. */
-    private Cause followResult(Execution execution) {
-        List<Node> culprits = new ArrayList<>(execution.site.getModel().getNodes());
-        for (int index = culprits.size() - 1; index >= 0; index--) {
-            Node node = culprits.remove(index);
-            if (!(node instanceof Node.Pair)
-                    && !evaluateResult(execution, culprits).equals(execution.value)) {
-                culprits.add(index, node);
-            }
+    /** Returns the cause of the failing whole run {@code client}. */
+    public static Cause findCause(Execution client) {
+        if (!client.value.equals(Results.PASS)) {
+            return new Causes(client).followResult();
         }
-        String service = execution.instance == null ? "" : SpanNames.getServiceName(execution.instance);
-        if (culprits.size() == 1 && culprits.get(0) instanceof Node.Call call) {
-            return followCall(execution, call, service);
+        if (client.finalTests.isEmpty()) {
+            return new Cause(Outcome.VIOLATION, "", "final check", "returned " + client.getValue());
         }
-        String subject = culprits.stream().map(Causes::getFirstCallName).collect(Collectors.joining(" and "));
-        boolean isExpired = culprits.stream().anyMatch(Node.Deadline.class::isInstance);
+        Trace.CounterAccess last = client.finalTests.get(client.finalTests.size() - 1);
+        String relation = last.value().equals(Results.TRUE) ? "final count at least " : "final count below ";
         return new Cause(
                 Outcome.VIOLATION,
-                service,
-                subject.isEmpty() ? "handler" : subject,
-                isExpired ? "deadline exceeded" : "returned " + Values.getResult(execution.value));
+                "",
+                last.operation().key(),
+                relation + last.operation().atLeast());
     }
 
-    private static String evaluateResult(Execution execution, List<Node> actualNodes) {
-        HandlerModel model = execution.site.getModel();
-        String[] features = new String[model.getFeatureCount() + 1];
-        features[model.getFeatureCount()] = execution.isResultGateClosed ? Values.CLOSED : Values.OPEN;
+    private Cause followResult() {
+        List<Node> nodes = model.getNodes().stream()
+                .filter(node -> culprits.get(node.getFeature()))
+                .toList();
+        if (nodes.size() == 1 && nodes.get(0) instanceof Node.Call call) {
+            Execution callee = findFailedCallee(call);
+            return callee != null
+                    ? new Causes(callee).followResult()
+                    : findCounterCause().orElse(createCause(call.name(), "no attempt succeeded"));
+        }
+        if (nodes.isEmpty()) {
+            return findCounterCause().orElse(createCause("handler", "returned " + execution.value));
+        }
+        return createCause(
+                nodes.stream().map(this::getFirstCallName).sorted().collect(Collectors.joining(" and ")),
+                nodes.stream().anyMatch(Node.Deadline.class::isInstance)
+                        ? "deadline exceeded"
+                        : "returned " + execution.value);
+    }
+
+    private Optional<Cause> findCounterCause() {
+        return model.getAccesses().stream()
+                .filter(test -> culprits.get(test.feature()))
+                .findFirst()
+                .map(test -> createCause(test.operation().key(), "counter limit reached"));
+    }
+
+    private Cause createCause(String subject, String mechanism) {
+        return new Cause(
+                Outcome.VIOLATION,
+                execution.instance == null ? "" : SpanNames.getServiceName(execution.instance),
+                subject,
+                mechanism);
+    }
+
+    private @Nullable Execution findFailedCallee(Node.Call call) {
+        String lastValue = execution.getRun(call).features()[call.getFeature()];
+        Execution failed = null;
+        for (Step step : call.steps()) {
+            Execution.Attempt attempt = execution.attemptsByFeature[step.feature()];
+            Execution callee = attempt == null ? null : attempt.callee;
+            // Of equal results the first counts, because later attempts fail through the state that it used up.
+            if (callee != null
+                    && !callee.value.equals(getNormalValue(callee.site))
+                    && (failed == null || (callee.value.equals(lastValue) && !failed.value.equals(lastValue)))) {
+                failed = callee;
+            }
+        }
+        return failed;
+    }
+
+    private String evaluateResult() {
+        String[] features = new String[model.getFeatureCount()];
+        Arrays.fill(features, Values.ABSENT);
         for (Node node : model.getNodes()) {
             if (node instanceof Node.Call call) {
-                evaluateCall(execution, call, actualNodes.contains(call), features);
+                evaluateCall(call, features);
+            } else if (node instanceof Node.Accesses group) {
+                evaluateAccesses(group.accesses(), features);
             } else if (node instanceof Node.Deadline) {
                 features[node.getFeature()] = Values.IN_TIME;
-                if (actualNodes.contains(node)
+                if (culprits.get(node.getFeature())
                         && Values.EXPIRED.equals(execution.getRun(node).features()[node.getFeature()])) {
                     Arrays.fill(features, node.from(), node.to(), Values.EXPIRED);
                 }
@@ -68,60 +120,41 @@ public record Causes(IntFunction<String> counterNames) {
         return model.getResult().chooseAction(features).subject();
     }
 
-    private static void evaluateCall(Execution execution, Node.Call call, boolean isActual, String[] features) {
-        Arrays.fill(features, call.from(), call.to(), Values.ABSENT);
+    private void evaluateCall(Node.Call call, String[] features) {
         for (Step step : call.steps()) {
             Decision.Action action = step.decision().chooseAction(features);
             if (action.isSkip()) {
                 return;
             }
-            Attempt attempt = isActual ? execution.attemptsByFeature[step.feature()] : null;
-            String value = attempt != null
+            Execution.Attempt attempt =
+                    culprits.get(call.getFeature()) ? execution.attemptsByFeature[step.feature()] : null;
+            features[step.feature()] = attempt != null
                     ? attempt.value
                     : getNormalValue(execution.site.getChild(call.name(), action.subject()));
-            features[step.feature()] = value;
-            if (!step.isRetry() || !value.equals(Values.DENIED)) {
-                features[call.getFeature()] = value;
-            }
-            if (value.equals(Values.DENIED)) {
-                return;
-            }
+            features[call.getFeature()] = features[step.feature()];
+            evaluateAccesses(step.accesses(), features);
         }
     }
 
-    private Cause followCall(Execution execution, Node.Call call, String service) {
-        String lastValue = execution.getRun(call).features()[call.getFeature()];
-        Execution culprit = null;
-        StateAccess.Gate gate = null;
-        for (Step step : call.steps()) {
-            Attempt attempt = execution.attemptsByFeature[step.feature()];
-            Execution callee = attempt == null ? null : attempt.callee;
-            // Of equal results the first counts, because later attempts fail through the state that it used up.
-            if (callee != null
-                    && !callee.value.equals(getNormalValue(callee.site))
-                    && (culprit == null || (callee.value.equals(lastValue) && !culprit.value.equals(lastValue)))) {
-                culprit = callee;
-            }
-            if (attempt != null && attempt.isDenied()) {
-                gate = execution.site.getHandler().getState().findGate(step);
+    private void evaluateAccesses(List<Access> accesses, String[] features) {
+        for (Access access : accesses) {
+            if (access.isTest() && !access.decision().chooseAction(features).isSkip()) {
+                Trace.CounterAccess made =
+                        culprits.get(access.feature()) ? execution.accessesByFeature[access.feature()] : null;
+                features[access.feature()] = made == null ? Results.FALSE : made.value();
             }
         }
-        if (culprit != null) {
-            return followResult(culprit);
-        }
-        return gate == null
-                ? new Cause(Outcome.VIOLATION, service, call.name(), "no attempt succeeded")
-                : new Cause(Outcome.VIOLATION, service, counterNames.apply(gate.counter()), "counter limit reached");
     }
 
     private static String getNormalValue(Site site) {
         return Objects.requireNonNull(site.getHandler().findNormalValue());
     }
 
-    private static String getFirstCallName(Node node) {
-        if (node instanceof Node.Call call) {
-            return call.name();
-        }
-        return getFirstCallName(node instanceof Node.Pair pair ? pair.first() : ((Node.Deadline) node).child());
+    private String getFirstCallName(Node node) {
+        return model.getSteps().stream()
+                .filter(step -> step.feature() >= node.from())
+                .findFirst()
+                .orElseThrow()
+                .callName();
     }
 }

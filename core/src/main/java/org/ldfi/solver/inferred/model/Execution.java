@@ -1,17 +1,11 @@
 package org.ldfi.solver.inferred.model;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.Invocation;
-import org.ldfi.model.Stub;
 
 /** One predicted execution of a handler, with those that it caused. {@link Simulation} fills it in. */
 public final class Execution {
@@ -22,29 +16,18 @@ public final class Execution {
     final @Nullable String instance;
     final long startMs;
     final @Nullable Attempt[] attemptsByFeature;
+    /** Their times are absolute. */
+    final Trace.@Nullable CounterAccess[] accessesByFeature;
+    /** The tests that the final check made, in order. */
+    final List<Trace.CounterAccess> finalTests = new ArrayList<>(0);
     /** Indexed by each node's own feature. */
     final @Nullable NodeRun[] nodeRuns;
 
     long endMs;
     String value = "";
-    boolean isResultGateClosed;
-
-    /** The check of the final state that failed, for the client of a whole run. */
+    /** For the client of a whole run that saw no failure: the result of the final check. */
     @Nullable
-    FinalCheck failedCheck;
-
-    /** Whether a mid-run crash in another handler of the instance ended this one. */
-    boolean isTruncated;
-
-    /** Whether an attempt was refused without a record. */
-    boolean hasRefusal;
-
-    /** The index, in its session, of the script that caused this execution. */
-    int scriptIndex;
-
-    /** What real services did, if that is to decide the close races of this execution. */
-    @Nullable
-    Trace observed;
+    String checkResult;
 
     /** An attempt that the handler decided to make. Times are absolute. */
     public static final class Attempt {
@@ -53,32 +36,19 @@ public final class Execution {
         final long startMs;
         final @Nullable String instance;
 
-        /** When its gate is tested. */
-        long testMs;
-
         boolean hasEnded;
         long endMs;
         String value = "";
-        /** The part of its duration that a stub's delay accounts for. */
-        long stubDelayMs;
 
         @Nullable
         Execution callee;
 
-        /** Its name in traces and faults, which skip the refusals that no proxy sees; null if it is one of those. */
-        @Nullable
-        String recordedName;
-
         Attempt(Step step, Decision.Action action, long startMs, @Nullable String instance) {
             this.step = step;
-            this.recordedName = step.name();
+
             this.action = action;
             this.startMs = startMs;
             this.instance = instance;
-        }
-
-        public long getTestMs() {
-            return testMs;
         }
 
         public Step getStep() {
@@ -108,10 +78,6 @@ public final class Execution {
         public @Nullable Execution getCallee() {
             return callee;
         }
-
-        public boolean isDenied() {
-            return value.equals(Values.DENIED);
-        }
     }
 
     /** {@code features} is the array that the node wrote to. Inside a deadline it differs from that of later nodes. */
@@ -123,6 +89,7 @@ public final class Execution {
         this.instance = instance;
         this.startMs = startMs;
         attemptsByFeature = new Attempt[site.getModel().getFeatureCount()];
+        accessesByFeature = new Trace.CounterAccess[attemptsByFeature.length];
         nodeRuns = new NodeRun[attemptsByFeature.length];
     }
 
@@ -134,75 +101,9 @@ public final class Execution {
         return pathPrefix;
     }
 
-    /** Returns the path of the attempt that this execution serves. It must not be the invoked one. */
-    public String getPath() {
-        return pathPrefix.substring(0, pathPrefix.length() - 1);
-    }
-
-    /** Returns the path by which faults name {@code attempt}, or null if it was denied or left no record. */
-    public @Nullable String findPath(Attempt attempt) {
-        if (attempt.isDenied() || attempt.recordedName == null) {
-            return null;
-        }
-        return pathPrefix.isEmpty() ? attempt.recordedName : pathPrefix + attempt.recordedName;
-    }
-
-    /** Returns the name that the proxies give {@code latest}, the attempt that has just started. */
-    String formatRecordedName(Attempt latest) {
-        String callName = latest.step.callName();
-        return !hasRefusal
-                ? latest.step.name()
-                : callName + "@"
-                        + listAttempts().stream()
-                                .filter(attempt ->
-                                        attempt.step.callName().equals(callName) && findPath(attempt) != null)
-                                .count();
-    }
-
-    /** Returns the observed attempt with the name {@code recordedName}, or null. */
-    Trace.@Nullable Attempt findObserved(@Nullable String recordedName) {
-        return observed == null || recordedName == null ? null : observed.findAttempt(recordedName);
-    }
-
-    /** Returns {@code recorded} with the refused attempts of this prediction, and the others under their steps' names. */
-    Trace restoreRefusals(Trace recorded) {
-        if (!hasRefusal) {
-            return recorded;
-        }
-        List<Trace.Attempt> attempts = new ArrayList<>();
-        Map<String, String> stepNames = new HashMap<>();
-        for (Attempt attempt : listAttempts()) {
-            if (attempt.recordedName == null) {
-                attempts.add(new Trace.Attempt(
-                        attempt.step.name(),
-                        Objects.requireNonNull(attempt.instance),
-                        attempt.action.subject(),
-                        attempt.value,
-                        attempt.startMs - startMs,
-                        attempt.endMs - startMs,
-                        false,
-                        null));
-            } else if (!attempt.isDenied()) {
-                stepNames.put(attempt.recordedName, attempt.step.name());
-            }
-        }
-        List<Trace.Attempt> refusals = List.copyOf(attempts);
-        for (Trace.Attempt each : recorded.attempts()) {
-            String callName = Invocation.getCallName(each.name());
-            long lastNumber = Long.parseLong(each.name().substring(callName.length() + 1))
-                    + refusals.stream()
-                            .filter(refusal ->
-                                    Invocation.getCallName(refusal.name()).equals(callName))
-                            .count();
-            attempts.add(each.withName(stepNames.getOrDefault(each.name(), callName + "@" + lastNumber)));
-        }
-        attempts.sort(Comparator.comparing(Trace.Attempt::name));
-        return recorded.withAttempts(attempts);
-    }
-
-    /** Returns the stub that its caller cannot tell from this execution. */
-    public Stub createStub() {
-        return Values.createStub(value).withDelay(endMs - startMs);
+    /** Returns the path by which faults name {@code attempt}. */
+    public String getAttemptPath(Attempt attempt) {
+        return pathPrefix.isEmpty() ? attempt.step.name() : pathPrefix + attempt.step.name();
     }
 
     public @Nullable String getInstance() {
@@ -219,27 +120,10 @@ public final class Execution {
 
     /** Returns the handler's result. For the client of a whole run it includes the checks of the final state. */
     public String getValue() {
-        return failedCheck == null ? value : failedCheck.result();
+        return checkResult == null ? value : checkResult;
     }
 
-    public boolean isResultGateClosed() {
-        return isResultGateClosed;
-    }
-
-    /** Returns the writes that {@code event} of this execution makes. */
-    public List<StateAccess.Write> listWrites(Event event) {
-        List<StateAccess.Write> writes = site.getHandler().getState().listWrites(event);
-        return isResultGateClosed
-                ? writes.stream().filter(write -> !write.needsOpenGate()).toList()
-                : writes;
-    }
-
-    /** Returns the result before any check of the final state. */
-    public String getOwnValue() {
-        return value;
-    }
-
-    /** Returns the attempts, denied ones included, in the order of their features. */
+    /** Returns the attempts in the order of their features. */
     public List<Attempt> listAttempts() {
         List<Attempt> attempts = new ArrayList<>();
         for (Attempt attempt : attemptsByFeature) {
@@ -250,21 +134,11 @@ public final class Execution {
         return attempts;
     }
 
-    public List<Execution> listCallees() {
-        return listAttempts().stream()
-                .flatMap(attempt -> Stream.ofNullable(attempt.callee))
-                .toList();
-    }
-
-    /** Calls {@code visitor} for each event of this execution, with its time from the start. */
-    public void visitEvents(ObjLongConsumer<Event> visitor) {
-        for (Attempt attempt : attemptsByFeature) {
-            if (attempt != null && !attempt.isDenied()) {
-                visitor.accept(Event.ofStart(attempt.step), attempt.testMs - startMs);
-                visitor.accept(Event.ofAnswer(attempt.step, attempt.value), attempt.endMs - startMs);
-            }
-        }
-        visitor.accept(Event.ofReturn(value), endMs - startMs);
+    /** Returns the accesses in the order of their features, without the tests of the final check. */
+    public List<Trace.CounterAccess> listAccesses() {
+        return site.getModel().getAccesses().isEmpty()
+                ? List.of()
+                : Arrays.stream(accessesByFeature).filter(Objects::nonNull).toList();
     }
 
     public @Nullable Attempt findAttempt(String name) {
@@ -301,6 +175,7 @@ public final class Execution {
                 + listAttempts().stream()
                         .map(each -> each.step.name() + "=" + each.value + " " + (each.startMs - startMs) + ".."
                                 + (each.endMs - startMs))
-                        .toList();
+                        .toList()
+                + listAccesses();
     }
 }

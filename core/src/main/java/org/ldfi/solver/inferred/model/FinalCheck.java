@@ -1,13 +1,14 @@
 package org.ldfi.solver.inferred.model;
 
-/**
- * A check of the system's state after a whole run in which the client saw no failure.
- *
- * @param isMinimum whether the run fails if {@code counter} is below {@code threshold}, and not if it has reached it
- * @param result the root's result for a run that fails this check
- */
-public record FinalCheck(int counter, int threshold, boolean isMinimum, String result) {
-    public boolean failsAt(int count) {
-        return count >= threshold != isMinimum;
-    }
+import org.ldfi.model.Results;
+
+/** The check that follows a whole run in which the client saw no failure: a decision tree over tests of the final counts. */
+public sealed interface FinalCheck {
+    FinalCheck NONE = new Verdict(Results.PASS);
+
+    /** Ends the check. {@code result} is that of the run's root span. */
+    record Verdict(String result) implements FinalCheck {}
+
+    /** Goes on with {@code ifTrue} if the test {@code name} is true. */
+    record Branch(String name, Access.Operation test, FinalCheck ifFalse, FinalCheck ifTrue) implements FinalCheck {}
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class Handler {
     private final String input;
     private final String label;
-    private final StateAccess state = new StateAccess();
+    private FinalCheck finalCheck = FinalCheck.NONE;
     private @Nullable HandlerModel model;
     private @Nullable String normalValue;
 
@@ -28,12 +28,13 @@ public final class Handler {
         return label;
     }
 
-    public StateAccess getState() {
-        return state;
+    /** Only the client has one. */
+    public FinalCheck getFinalCheck() {
+        return finalCheck;
     }
 
-    public boolean hasModel() {
-        return model != null;
+    public void setFinalCheck(FinalCheck finalCheck) {
+        this.finalCheck = finalCheck;
     }
 
     public HandlerModel getModel() {

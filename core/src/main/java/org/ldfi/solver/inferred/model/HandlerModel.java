@@ -15,9 +15,10 @@ public final class HandlerModel {
     private final boolean hasRepeatedName;
     private final List<Node> nodes = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
+    private final List<Access> accesses = new ArrayList<>();
     private final Map<Influence.Scope, Influence> influences = new ConcurrentHashMap<>();
 
-    /** {@code body} is null for a handler that makes no call. {@code result} is decided when the body has ended. */
+    /** {@code body} is null for a handler that makes no call and no access. {@code result} is decided when the body has ended. */
     public HandlerModel(@Nullable Node body, Decision result) {
         this.body = body;
         this.result = result;
@@ -30,6 +31,9 @@ public final class HandlerModel {
     private void addNodes(Node node) {
         if (node instanceof Node.Call call) {
             steps.addAll(call.steps());
+            call.steps().forEach(step -> accesses.addAll(step.accesses()));
+        } else if (node instanceof Node.Accesses group) {
+            accesses.addAll(group.accesses());
         } else if (node instanceof Node.Pair pair) {
             addNodes(pair.first());
             addNodes(pair.second());
@@ -57,9 +61,9 @@ public final class HandlerModel {
         return steps;
     }
 
-    /** Returns when a result gate is tested, counted from the end of the body. */
-    public long computeMinResultDelayMs() {
-        return result.streamActions().mapToLong(Decision.Action::delayMs).min().orElseThrow();
+    /** Returns the accesses in the order of their features. */
+    public List<Access> getAccesses() {
+        return accesses;
     }
 
     /** Returns whether an attempt has several positions in the order of the calls. */
@@ -67,7 +71,7 @@ public final class HandlerModel {
         return hasRepeatedName;
     }
 
-    /** Returns the number of the body's features. It is also the number of the feature of the result gate. */
+    /** Returns the number of the body's features. */
     public int getFeatureCount() {
         return body == null ? 0 : body.to();
     }
@@ -79,16 +83,6 @@ public final class HandlerModel {
                 .orElse(null);
     }
 
-    /** Returns whether the step {@code earlier} always ends before the step {@code later} is decided. */
-    public boolean precedesStep(Step earlier, Step later) {
-        for (Node node : nodes) {
-            if (node.from() <= earlier.feature() && later.feature() < node.to()) {
-                return earlier.feature() < later.feature() && !(node instanceof Node.Pair pair && pair.isParallel());
-            }
-        }
-        return false;
-    }
-
     /** Returns whether {@code other} has the same nodes and decisions. */
     public boolean hasEqualRules(HandlerModel other) {
         return Objects.equals(body, other.body) && result.equals(other.result);
@@ -96,16 +90,9 @@ public final class HandlerModel {
 
     /** Returns this model with the input that {@code inputsByCall} gives for the name of each call. */
     public HandlerModel replaceInputs(UnaryOperator<String> inputsByCall) {
-        return replaceSteps(step -> step.withInput(inputsByCall.apply(step.callName())));
-    }
-
-    /** Returns this model with {@code addedMs} more one-way latency for each attempt. */
-    public HandlerModel addLatency(long addedMs) {
-        return replaceSteps(step -> step.withLatency(step.latencyMs() + addedMs));
-    }
-
-    private HandlerModel replaceSteps(UnaryOperator<Step> replacer) {
-        return new HandlerModel(body == null ? null : replaceSteps(body, replacer), result);
+        return new HandlerModel(
+                body == null ? null : replaceSteps(body, step -> step.withInput(inputsByCall.apply(step.callName()))),
+                result);
     }
 
     private static Node replaceSteps(Node node, UnaryOperator<Step> replacer) {
@@ -121,9 +108,10 @@ public final class HandlerModel {
                     node.from(),
                     node.to());
         }
-        Node.Deadline deadline = (Node.Deadline) node;
-        return new Node.Deadline(
-                replaceSteps(deadline.child(), replacer), deadline.timeoutMs(), node.from(), node.to());
+        return node instanceof Node.Deadline deadline
+                ? new Node.Deadline(
+                        replaceSteps(deadline.child(), replacer), deadline.timeoutMs(), node.from(), node.to())
+                : node;
     }
 
     Influence getInfluence(Influence.Scope scope) {

@@ -9,7 +9,7 @@ import java.util.List;
  * parts, so digests can serve as the results and inputs of structured spans.
  */
 final class Influence {
-    /** Ranges of features. A decision has the number of its step's feature, and the result has the feature count. */
+    /** Ranges of features. A decision has the number of its step's or access's feature, and the result has the feature count. */
     record Scope(int featureFrom, int featureTo, int decisionFrom, int decisionTo) {}
 
     /**
@@ -29,6 +29,7 @@ final class Influence {
         for (Step step : model.getSteps()) {
             addDecision(step.decision(), step.feature());
         }
+        model.getAccesses().forEach(access -> addDecision(access.decision(), access.feature()));
         addDecision(model.getResult(), model.getFeatureCount());
     }
 

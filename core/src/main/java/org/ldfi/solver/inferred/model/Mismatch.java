@@ -1,8 +1,8 @@
 package org.ldfi.solver.inferred.model;
 
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.Results;
 
 /**
  * The earliest difference between a run and its prediction.
@@ -14,49 +14,18 @@ public record Mismatch(String pathPrefix, Trace trace, long timeMs) {
     private static final long NEVER = Long.MAX_VALUE;
 
     /** Returns the earliest difference, or null if {@code actual} is as predicted. Lost spans are not compared. */
-    public static @Nullable Mismatch findFirst(Execution predicted, Trace recorded, Timing targetTiming) {
-        Trace actual = predicted.restoreRefusals(recorded);
-        // No handler waits for the client, so its real times matter only through its results.
-        Timing timing = targetTiming == Timing.REAL && predicted.instance == null ? Timing.IGNORED : targetTiming;
-        List<Execution.Attempt> attempts = predicted.listAttempts();
-        long noisyMs = timing == Timing.EXACT ? 0 : sumNoisyDelays(predicted, attempts);
+    public static @Nullable Mismatch findFirst(Execution predicted, Trace actual) {
         Mismatch first = null;
-        long timeMs = NEVER;
-        int madeCount = 0;
-        for (Execution.Attempt attempt : attempts) {
+        for (Execution.Attempt attempt : predicted.listAttempts()) {
             Trace.Attempt observed = actual.findAttempt(attempt.step.name());
-            // A wrong rule can predict one attempt at two of its positions.
-            if (predicted.site.getModel().hasRepeatedName()
-                    && !attempt.equals(predicted.findAttempt(attempt.step.name()))) {
-                observed = null;
-            }
-            madeCount += observed == null ? 0 : 1;
-            timeMs = Math.min(timeMs, findDifference(predicted, attempt, observed, timing, noisyMs));
-            if (observed != null
-                    && observed.callee() != null
-                    && attempt.callee != null
-                    && !attempt.callee.isTruncated) {
-                Execution callee = attempt.callee;
-                Trace served = observed.hasUnseenEnd()
-                        ? new Trace(
-                                callee.value,
-                                callee.endMs - callee.startMs,
-                                observed.callee().attempts(),
-                                true)
-                        : observed.callee();
-                Mismatch nested = findFirst(callee, served, targetTiming);
+            if (observed != null && observed.callee() != null && attempt.callee != null) {
+                Mismatch nested = findFirst(attempt.callee, observed.callee());
                 first = nested != null && (first == null || nested.timeMs < first.timeMs) ? nested : first;
             }
         }
-        if (madeCount < actual.attempts().size()) {
-            for (Trace.Attempt observed : actual.attempts()) {
-                if (attempts.stream().noneMatch(attempt -> attempt.step.name().equals(observed.name()))) {
-                    timeMs = Math.min(timeMs, predicted.startMs + observed.startMs());
-                }
-            }
-        }
-        long durationMs = predicted.endMs - predicted.startMs;
-        if (!predicted.getValue().equals(actual.value()) || !isNear(durationMs, actual.durationMs(), timing, noisyMs)) {
+        long timeMs = Math.min(compareAttempts(predicted, actual), compareAccesses(predicted, actual));
+        if (!predicted.getValue().equals(actual.value())
+                || predicted.endMs - predicted.startMs != actual.durationMs()) {
             timeMs = Math.min(timeMs, predicted.endMs);
         }
         return timeMs == NEVER || (first != null && first.timeMs <= timeMs)
@@ -64,45 +33,59 @@ public record Mismatch(String pathPrefix, Trace trace, long timeMs) {
                 : new Mismatch(predicted.pathPrefix, actual.withoutCallees(), timeMs);
     }
 
-    private static long findDifference(
-            Execution execution,
-            Execution.Attempt attempt,
-            Trace.@Nullable Attempt observed,
-            Timing timing,
-            long noisyMs) {
-        if (observed == null || attempt.isDenied()) {
-            return observed == null && attempt.isDenied() ? NEVER : attempt.startMs;
+    /** Returns the time of the first difference, or {@link #NEVER}. */
+    private static long compareAttempts(Execution predicted, Trace actual) {
+        long timeMs = NEVER;
+        int madeCount = 0;
+        for (Execution.Attempt attempt : predicted.listAttempts()) {
+            // A wrong rule can predict one attempt at two of its positions.
+            boolean isRepeated = predicted.site.getModel().hasRepeatedName()
+                    && !attempt.equals(predicted.findAttempt(attempt.step.name()));
+            Trace.Attempt observed = isRepeated ? null : actual.findAttempt(attempt.step.name());
+            madeCount += observed == null ? 0 : 1;
+            timeMs = Math.min(timeMs, compareAttempt(predicted, attempt, observed));
         }
-        if (!observed.input().equals(attempt.action.subject())
+        if (madeCount < actual.attempts().size()) {
+            for (Trace.Attempt observed : actual.attempts()) {
+                if (predicted.findAttempt(observed.name()) == null) {
+                    timeMs = Math.min(timeMs, predicted.startMs + observed.startMs());
+                }
+            }
+        }
+        return timeMs;
+    }
+
+    private static long compareAttempt(
+            Execution execution, Execution.Attempt attempt, Trace.@Nullable Attempt observed) {
+        if (observed == null
+                || !observed.input().equals(attempt.action.subject())
                 || (attempt.instance != null && !observed.instance().equals(attempt.instance))
                 || observed.isForwarded() != (attempt.callee != null)
-                || !isNear(attempt.startMs - execution.startMs, observed.startMs(), timing, noisyMs)) {
+                || attempt.startMs - execution.startMs != observed.startMs()) {
             return attempt.startMs;
         }
-        return observed.value().equals(attempt.value)
-                        && isNear(attempt.endMs - execution.startMs, observed.endMs(), timing, noisyMs)
+        return observed.value().equals(attempt.value) && attempt.endMs - execution.startMs == observed.endMs()
                 ? NEVER
                 : attempt.endMs;
     }
 
-    /** Timeouts and the delays of stubs are reported without noise, so they do not widen the tolerance. */
-    private static long sumNoisyDelays(Execution execution, List<Execution.Attempt> attempts) {
-        long sumMs = execution
-                .site
-                .getModel()
-                .getResult()
-                .streamActions()
-                .mapToLong(Decision.Action::delayMs)
-                .max()
-                .orElse(0);
-        for (Execution.Attempt attempt : attempts) {
-            boolean isTimeout = attempt.value.equals(Results.TIMEOUT);
-            sumMs += attempt.action.delayMs() + (isTimeout ? 0 : attempt.endMs - attempt.startMs - attempt.stubDelayMs);
+    /** The tests of the final check are compared only by the result that they lead to. */
+    private static long compareAccesses(Execution predicted, Trace actual) {
+        Set<Trace.CounterAccess> unobserved = new HashSet<>(predicted.listAccesses());
+        long timeMs = NEVER;
+        for (Trace.CounterAccess observed : actual.accesses()) {
+            boolean isChecked =
+                    predicted.checkResult != null && observed.operation().kind() == Access.Kind.FINAL_TEST;
+            long observedMs = predicted.startMs + observed.timeMs();
+            if (!isChecked
+                    && !unobserved.remove(new Trace.CounterAccess(
+                            observed.name(), observed.operation(), observed.value(), observedMs))) {
+                timeMs = Math.min(timeMs, observedMs);
+            }
         }
-        return sumMs;
-    }
-
-    private static boolean isNear(long predictedMs, long actualMs, Timing timing, long noisyMs) {
-        return Math.abs(predictedMs - actualMs) <= timing.getToleranceMs(Math.min(predictedMs, noisyMs));
+        for (Trace.CounterAccess access : unobserved) {
+            timeMs = Math.min(timeMs, access.timeMs());
+        }
+        return timeMs;
     }
 }

@@ -18,6 +18,9 @@ public sealed interface Node {
     /** Consecutive attempts of one call. Its feature is the last result. It takes no time if its first attempt is skipped. */
     record Call(String name, List<Step> steps, int from, int to) implements Node {}
 
+    /** Accesses that no one attempt precedes, in their order. Its feature has no value. */
+    record Accesses(List<Access> accesses, int from, int to) implements Node {}
+
     /** Starts {@code second} when {@code first} has ended or, if {@code isParallel}, with it. Its feature has no value. */
     record Pair(Node first, Node second, boolean isParallel, int from, int to) implements Node {}
 

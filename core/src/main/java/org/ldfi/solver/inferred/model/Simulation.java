@@ -1,154 +1,69 @@
 package org.ldfi.solver.inferred.model;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Results;
-import org.ldfi.solver.inferred.model.Execution.Attempt;
 
 /** Predicts one invocation, by running the learned models under its stubs and faults. */
 public final class Simulation {
-    private final Timeline timeline;
-    private final NetworkMode mode;
+    private final Timeline timeline = new Timeline();
     private final Network network;
+    /** If set, it decides the counter tests of the invoked handler by their names, whatever their counters are. */
+    private final @Nullable Predicate<String> isForcedTrue;
 
-    /** If set, the names of the counter tests of the invoked handler that are true, whatever their counters are. */
-    private final @Nullable Set<String> trueTests;
-
-    /** Set if close races for a counter need not end as the delays of the models say. */
-    private final @Nullable GateRaces races;
-
-    private Simulation(
-            Timeline timeline,
-            Invocation invocation,
-            NetworkMode mode,
-            @Nullable Set<String> trueTests,
-            @Nullable GateRaces races) {
-        this.races = races;
-        this.trueTests = trueTests;
-        this.timeline = timeline;
-        this.mode = mode;
-        network = new Network(timeline, invocation, mode, this::runHandler);
+    private Simulation(Invocation invocation, @Nullable Predicate<String> isForcedTrue) {
+        this.isForcedTrue = isForcedTrue;
+        network = new Network(timeline, invocation, this::runHandler);
     }
 
-    /** Predicts a session that holds only {@code script}, and checks no final state. */
     public static Execution predictScript(Script script) {
-        return predictSession(List.of(script.withMode(Invocation.Mode.TRACED)), List.of())
-                .get(0);
+        return predictInvocation(
+                script.site(), script.invocation(), script.forcesTests() ? script::isForcedTrue : null);
     }
 
-    /** Predicts a session, and returns the executions of its traced scripts. Only its last script may be a whole run. */
-    public static List<Execution> predictSession(List<Script> scripts, List<FinalCheck> finalChecks) {
-        return predictSession(scripts, finalChecks, NetworkMode.EMULATED);
-    }
-
-    public static List<Execution> predictSession(List<Script> scripts, List<FinalCheck> finalChecks, NetworkMode mode) {
-        return predictSession(scripts, finalChecks, mode, null);
-    }
-
-    /** Unless {@code trueTests} is null, it decides the counter tests of the invoked handlers, by their span names. */
-    public static List<Execution> predictSession(
-            List<Script> scripts, List<FinalCheck> finalChecks, NetworkMode mode, @Nullable Set<String> trueTests) {
-        return runSession(scripts, finalChecks, mode, trueTests, null, tracedIndex -> null);
-    }
-
-    /**
-     * Predicts a session on real services. Where a response races with its timeout, or a gate with a write, the outcome is the one in
-     * {@code traces}, which maps the index of a traced script to its observed trace.
-     */
-    public static List<Execution> predictClosest(
-            List<Script> scripts, List<FinalCheck> finalChecks, IntFunction<@Nullable Trace> traces) {
-        GateRaces races = new GateRaces(Map.of());
-        List<Execution> traced;
-        do {
-            traced = runSession(scripts, finalChecks, NetworkMode.PROXIED, null, races, traces);
-        } while (races.rejectImpossibleReads());
-        return traced;
-    }
-
-    /** Predicts the whole run {@code run} once for each outcome of its races for counters, but at most {@code maxCount} times. */
-    public static List<Execution> predictRaces(
-            Script run, List<FinalCheck> finalChecks, NetworkMode mode, int maxCount) {
-        List<Execution> executions = new ArrayList<>(1);
-        Deque<Map<Object, Boolean>> pending = new ArrayDeque<>(List.of(Map.of()));
-        Set<Map<Object, Boolean>> seen = new HashSet<>();
-        while (!pending.isEmpty() && executions.size() < maxCount) {
-            GateRaces races = new GateRaces(pending.remove());
-            executions.addAll(runSession(List.of(run), finalChecks, mode, null, races, tracedIndex -> null));
-            races.listAlternatives().stream().filter(seen::add).forEach(pending::add);
+    /** Unless {@code isForcedTrue} is null, it decides the counter tests of the invoked handler by their names. */
+    public static Execution predictInvocation(
+            Site site, Invocation invocation, @Nullable Predicate<String> isForcedTrue) {
+        Invocation.Callee callee = invocation.callee();
+        Execution execution = new Execution(site, "", callee == null ? null : callee.instance(), 0);
+        Simulation simulation = new Simulation(invocation, isForcedTrue);
+        simulation.runHandler(execution, () -> {});
+        simulation.timeline.runToEnd();
+        if (invocation.mode() == Invocation.Mode.WHOLE_RUN && execution.value.equals(Results.PASS)) {
+            simulation.runFinalCheck(execution);
         }
-        return executions;
+        return execution;
     }
 
-    private static List<Execution> runSession(
-            List<Script> scripts,
-            List<FinalCheck> finalChecks,
-            NetworkMode mode,
-            @Nullable Set<String> trueTests,
-            @Nullable GateRaces races,
-            IntFunction<@Nullable Trace> traces) {
-        Timeline timeline = new Timeline();
-        List<Execution> traced = new ArrayList<>(1);
-        long startMs = 0;
-        for (int index = 0; index < scripts.size(); index++) {
-            Invocation invocation = scripts.get(index).invocation();
-            if (invocation.overlapMs() != Invocation.AFTER_PREVIOUS) {
-                startMs += invocation.overlapMs();
-            } else if (index > 0) {
-                timeline.runToEnd();
-                startMs = timeline.getTimeMs() + 1;
-            }
-            Invocation.Callee callee = invocation.callee();
-            Execution execution =
-                    new Execution(scripts.get(index).site(), "", callee == null ? null : callee.instance(), startMs);
-            execution.scriptIndex = index;
-            Simulation simulation = new Simulation(timeline, invocation, mode, trueTests, races);
-            timeline.schedule(startMs - timeline.getTimeMs(), () -> simulation.runHandler(execution, () -> {}));
-            if (invocation.isTraced()) {
-                execution.observed = traces.apply(traced.size());
-                traced.add(execution);
-            }
+    private void runFinalCheck(Execution client) {
+        FinalCheck check = client.site.getHandler().getFinalCheck();
+        while (check instanceof FinalCheck.Branch branch) {
+            boolean isTrue = evaluateTest(client, branch.name(), branch.test(), Long.MAX_VALUE);
+            client.finalTests.add(
+                    new Trace.CounterAccess(branch.name(), branch.test(), String.valueOf(isTrue), client.endMs));
+            check = isTrue ? branch.ifTrue() : branch.ifFalse();
         }
-        timeline.runToEnd();
-        Execution last = traced.get(traced.size() - 1);
-        if (scripts.get(scripts.size() - 1).invocation().mode() == Invocation.Mode.WHOLE_RUN
-                && last.value.equals(Results.PASS)) {
-            last.failedCheck = finalChecks.stream()
-                    .filter(check -> trueTests == null
-                            ? check.failsAt(timeline.countAdditionsBefore(check.counter(), Long.MAX_VALUE))
-                            : trueTests.contains(StructuredTrace.formatCheckName(finalChecks.indexOf(check)))
-                                    != check.isMinimum())
-                    .findFirst()
-                    .orElse(null);
-        }
-        return traced;
+        client.checkResult = ((FinalCheck.Verdict) check).result();
+    }
+
+    private boolean evaluateTest(Execution execution, String name, Access.Operation test, long timeMs) {
+        return isForcedTrue != null && execution.pathPrefix.isEmpty()
+                ? isForcedTrue.test(name)
+                : timeline.countAdditionsBefore(test.key(), timeMs) >= test.atLeast();
     }
 
     private void runHandler(Execution execution, Runnable onEnd) {
         HandlerModel model = execution.site.getModel();
-        String[] features = new String[model.getFeatureCount() + 1];
-        StateAccess.Gate gate = execution.site.getHandler().getState().findResultGate();
-        long testDelayMs = gate == null ? 0 : model.computeMinResultDelayMs();
-        Runnable finish = () -> runAfter(testDelayMs, () -> {
-            execution.isResultGateClosed = gate != null && isClosed(execution, gate, model.getFeatureCount());
-            features[model.getFeatureCount()] = execution.isResultGateClosed ? Values.CLOSED : Values.OPEN;
+        String[] features = new String[model.getFeatureCount()];
+        Runnable finish = () -> {
             Decision.Action action = model.getResult().chooseAction(features);
-            long delayMs = action.delayMs() - testDelayMs;
             execution.value = action.subject();
-            execution.endMs = timeline.getTimeMs() + delayMs;
-            if (hasWrites(execution)) {
-                writeCounters(execution, null, Event.ofReturn(action.subject()), delayMs);
-            }
-            runAfter(delayMs, onEnd);
-        });
+            execution.endMs = timeline.getTimeMs() + action.delayMs();
+            runAfter(action.delayMs(), onEnd);
+        };
         Node body = model.getBody();
         if (body == null) {
             finish.run();
@@ -166,6 +81,9 @@ public final class Simulation {
         if (node instanceof Node.Call call) {
             Arrays.fill(features, call.from(), call.to(), Values.ABSENT);
             decideAttempt(execution, call, 0, features, finish);
+        } else if (node instanceof Node.Accesses group) {
+            Arrays.fill(features, group.from(), group.to(), Values.ABSENT);
+            decideAccess(execution, group.accesses(), 0, features, finish);
         } else if (node instanceof Node.Deadline deadline) {
             runDeadline(execution, deadline, features, finish);
         } else if (node instanceof Node.Pair pair && pair.isParallel()) {
@@ -185,7 +103,7 @@ public final class Simulation {
     private void runDeadline(Execution execution, Node.Deadline deadline, String[] features, Runnable onEnd) {
         String[] innerFeatures = features.clone();
         int own = deadline.getFeature();
-        timeline.scheduleTimeout(mode.shiftTimeout(deadline.timeoutMs()), () -> {
+        timeline.scheduleTimeout(deadline.timeoutMs(), () -> {
             if (features[own] == null) {
                 Arrays.fill(features, deadline.from(), deadline.to(), Values.EXPIRED);
                 onEnd.run();
@@ -209,86 +127,57 @@ public final class Simulation {
             return;
         }
         Step step = call.steps().get(index);
-        long testDelayMs = execution.site.getHandler().getState().computeTestDelayMs(step, action.delayMs());
-        runAfter(testDelayMs, () -> {
-            long startMs = timeline.getTimeMs() + action.delayMs() - testDelayMs;
-            Attempt attempt = new Attempt(
+        runAfter(action.delayMs(), () -> {
+            Execution.Attempt attempt = new Execution.Attempt(
                     step,
                     action,
-                    startMs,
+                    timeline.getTimeMs(),
                     execution.site.getInstancesByAttempt().get(step.name()));
-            attempt.testMs = timeline.getTimeMs();
             execution.attemptsByFeature[step.feature()] = attempt;
-            StateAccess.Gate gate = execution.site.getHandler().getState().findGate(step);
-            if (step.isAlwaysDenied() || (gate != null && isAttemptDenied(execution, gate, attempt))) {
-                attempt.value = Values.DENIED;
-                attempt.endMs = attempt.testMs;
-                features[step.feature()] = Values.DENIED;
-                features[call.getFeature()] = index == 0 ? Values.DENIED : features[call.getFeature()];
-                onEnd.run();
-                return;
-            }
-            sendRequest(execution, attempt, () -> {
-                features[step.feature()] = attempt.value;
-                features[call.getFeature()] = attempt.value;
-                decideAttempt(execution, call, index + 1, features, onEnd);
+            network.sendRequest(execution, attempt, value -> {
+                if (!attempt.hasEnded) {
+                    attempt.hasEnded = true;
+                    attempt.value = value;
+                    attempt.endMs = timeline.getTimeMs();
+                    features[step.feature()] = value;
+                    features[call.getFeature()] = value;
+                    decideAccess(
+                            execution,
+                            step.accesses(),
+                            0,
+                            features,
+                            () -> decideAttempt(execution, call, index + 1, features, onEnd));
+                }
             });
         });
     }
 
-    private boolean isAttemptDenied(Execution execution, StateAccess.Gate gate, Attempt attempt) {
-        boolean predicted = isClosed(execution, gate, attempt.step.feature());
-        if (races == null) {
-            return predicted;
-        }
-        // A refused attempt leaves no record either, so its absence says nothing about the gate.
-        boolean observed = execution.observed == null
-                ? predicted
-                : execution.findObserved(execution.formatRecordedName(attempt)) == null
-                        && (predicted || !network.isDown(attempt.instance));
-        return races.readGate(execution, attempt, gate, predicted, observed);
-    }
-
-    private boolean isClosed(Execution execution, StateAccess.Gate gate, int feature) {
-        return (trueTests != null && execution.pathPrefix.isEmpty())
-                ? trueTests.contains(StructuredTrace.formatGateName(feature))
-                : timeline.countAdditionsBefore(gate.counter(), timeline.getTimeMs()) >= gate.threshold();
-    }
-
-    private void sendRequest(Execution execution, Attempt attempt, Runnable onEnd) {
-        Step step = attempt.step;
-        if (hasWrites(execution)) {
-            writeCounters(execution, step, Event.ofStart(step), 0);
-        }
-        runAfter(
-                attempt.startMs - attempt.testMs,
-                () -> network.sendRequest(execution, attempt, value -> endAttempt(execution, attempt, value, onEnd)));
-    }
-
-    private void endAttempt(Execution execution, Attempt attempt, String value, Runnable onEnd) {
-        if (!attempt.hasEnded) {
-            attempt.hasEnded = true;
-            attempt.value = value;
-            attempt.endMs = timeline.getTimeMs();
-            if (hasWrites(execution)) {
-                writeCounters(execution, attempt.step, Event.ofAnswer(attempt.step, value), 0);
-            }
+    private void decideAccess(
+            Execution execution, List<Access> accesses, int index, String[] features, Runnable onEnd) {
+        if (index == accesses.size()) {
             onEnd.run();
+            return;
         }
-    }
-
-    private static boolean hasWrites(Execution execution) {
-        return !execution.site.getHandler().getState().getWrites().isEmpty();
-    }
-
-    private void writeCounters(Execution execution, @Nullable Step step, Event event, long delayMs) {
-        for (StateAccess.Write write : execution.listWrites(event)) {
-            long writeDelayMs = Math.max(0, delayMs - write.leadMs());
-            timeline.addToCounter(write.counter(), writeDelayMs);
-            if (races != null) {
-                races.addWrite(execution, step, write.counter(), timeline.getTimeMs() + writeDelayMs);
+        Access access = accesses.get(index);
+        Decision.Action action = access.decision().chooseAction(features);
+        runAfter(action.delayMs(), () -> {
+            if (!action.isSkip()) {
+                features[access.feature()] = runAccess(execution, access);
             }
+            decideAccess(execution, accesses, index + 1, features, onEnd);
+        });
+    }
+
+    private String runAccess(Execution execution, Access access) {
+        String value = Results.OK;
+        if (access.isTest()) {
+            value = String.valueOf(evaluateTest(execution, access.name(), access.operation(), timeline.getTimeMs()));
+        } else {
+            timeline.addToCounter(access.operation().key());
         }
+        execution.accessesByFeature[access.feature()] =
+                new Trace.CounterAccess(access.name(), access.operation(), value, timeline.getTimeMs());
+        return value;
     }
 
     private void runAfter(long delayMs, Runnable action) {

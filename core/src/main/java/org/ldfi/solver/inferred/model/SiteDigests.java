@@ -22,18 +22,17 @@ public final class SiteDigests {
 
     private long computeDigest(Site site) {
         HandlerModel model = site.getModel();
-        StateAccess state = site.getHandler().getState();
         long digest = Digests.mixString(
-                0, site.getInstancesByAttempt() + " " + state.getGates() + state.getEarlyTestedCalls());
+                0,
+                site.getInstancesByAttempt() + " " + model.getAccesses()
+                        + site.getHandler().getFinalCheck());
         digest = Digests.mixString(digest, site.getHandler().findNormalValue() + " " + model.getResult());
         digest = Digests.mixString(
                 digest,
                 site.getCallee() == null
                         ? ""
                         : SpanNames.getServiceName(site.getCallee().instance()));
-        for (Map.Entry<Event, ?> write : state.getWrites().entrySet()) {
-            digest = Digests.mixString(digest, write + write.getKey().value());
-        }
+
         for (Node node : model.getNodes()) {
             digest = Digests.mixLong(Digests.mixLong(digest, node.from()), node.to());
             if (node instanceof Node.Pair pair) {

@@ -54,24 +54,11 @@ public final class StructuredTrace {
         this.digests = digests;
     }
 
-    public static Evidence createEvidence(Execution client, List<FinalCheck> finalChecks, SiteDigests digests) {
+    public static Evidence createEvidence(Execution client, SiteDigests digests) {
         StructuredTrace trace = new StructuredTrace(digests);
         OpenSpan root = trace.new OpenSpan(Span.NO_PARENT, 0);
         trace.writeHandler(client, root.openNextChild(), "client");
-        for (int index = 0; client.value.equals(Results.PASS) && index < finalChecks.size(); index++) {
-            FinalCheck check = finalChecks.get(index);
-            boolean isFailed = check.equals(client.failedCheck);
-            root.openNextChild()
-                    .close(
-                            formatCheckName(index),
-                            client.endMs,
-                            client.endMs,
-                            String.valueOf(isFailed != check.isMinimum()),
-                            new SpanKind.CounterTest(formatKey(check.counter()), check.threshold(), true));
-            if (isFailed) {
-                break;
-            }
-        }
+        client.finalTests.forEach(test -> writeAccess(test, root));
         String result = client.getValue();
         root.close("run", 0, client.endMs, result, SpanKind.Internal.PLAIN);
         return new Evidence(result.equals(Results.PASS), null, null, true, false, trace.spans);
@@ -84,30 +71,15 @@ public final class StructuredTrace {
         return new Evidence(true, null, null, true, false, trace.spans);
     }
 
-    static String formatCheckName(int index) {
-        return "check-" + index;
-    }
-
-    static String formatGateName(int feature) {
-        return "gate-" + feature;
+    /** Returns the name of the span of the access {@code accessName}, which unlike that name cannot hold a slash. */
+    public static String formatSpanName(String accessName) {
+        return "access-" + formatDigest(Digests.mixString(0, accessName));
     }
 
     private void writeHandler(Execution execution, OpenSpan span, String name) {
         Node body = execution.site.getModel().getBody();
-        long bodyEndMs = execution.startMs;
         if (body != null) {
             writeNode(execution, body, span.openNextChild());
-            bodyEndMs = execution.getRun(body).endMs();
-        }
-        StateAccess.Gate gate = execution.site.getHandler().getState().findResultGate();
-        if (gate != null) {
-            bodyEndMs += execution.site.getModel().computeMinResultDelayMs();
-            writeTest(span, gate, execution.site.getModel().getFeatureCount(), bodyEndMs, execution.isResultGateClosed);
-        }
-        span.stageCount++;
-        for (StateAccess.Write write : execution.listWrites(Event.ofReturn(execution.value))) {
-            writeAddition(
-                    span.openConcurrentChild(), "add-", write, Math.max(bodyEndMs, execution.endMs - write.leadMs()));
         }
         span.close(name, execution.startMs, execution.endMs, execution.value, SpanKind.Internal.PLAIN);
     }
@@ -116,6 +88,8 @@ public final class StructuredTrace {
         Execution.NodeRun run = execution.getRun(node);
         if (node instanceof Node.Call call) {
             writeCall(execution, call, span);
+        } else if (node instanceof Node.Accesses group) {
+            writeAccesses(execution, group.accesses(), span);
         } else if (node instanceof Node.Pair pair) {
             writeNode(execution, pair.first(), span.openNextChild());
             writeNode(execution, pair.second(), pair.isParallel() ? span.openConcurrentChild() : span.openNextChild());
@@ -138,63 +112,40 @@ public final class StructuredTrace {
     }
 
     /**
-     * Each attempt that may be retried has a span that also holds the backoff and the gate of the next one. That span's result
+     * Each attempt that may be retried has a span that also holds its accesses and decides on the next one. That span's result
      * hides why the attempt is retried, so that the search needs the sum of the attempts' histories and not their product.
      */
     private void writeCall(Execution execution, Node.Call call, OpenSpan span) {
         Execution.NodeRun run = execution.getRun(call);
         Attempt attempt = execution.attemptsByFeature[call.from()];
-        if (attempt != null) {
-            writeGate(execution, attempt, span);
-        }
-        for (int index = 0; attempt != null && !attempt.isDenied(); index++) {
+        for (int index = 0; attempt != null; index++) {
             if (index + 1 == call.steps().size()) {
                 writeAttempt(execution, attempt, span);
                 return;
             }
             int feature = attempt.step.feature();
-            Attempt next = execution.attemptsByFeature[feature + 1];
+            int nextFeature = attempt.step.getEndFeature();
+            Attempt next = execution.attemptsByFeature[nextFeature];
             OpenSpan unit = span.openNextChild();
             writeAttempt(execution, attempt, unit);
-            if (next != null) {
-                writeGate(execution, next, unit);
-            }
             long input = Digests.mixLong(
                     digestInfluence(execution, run, 0, feature, feature + 1, call.to()),
                     digestInfluence(execution, run, call.from(), feature, feature + 1, Integer.MAX_VALUE));
-            String result = formatDigest(
-                            digestInfluence(execution, run, call.from(), feature + 1, feature + 2, Integer.MAX_VALUE))
-                    + (next == null
-                            ? " end " + attempt.value
-                            : next.isDenied() ? " denied " + attempt.value : " retry " + digestStart(execution, next));
+            String result = formatDigest(digestInfluence(
+                            execution, run, call.from(), nextFeature, nextFeature + 1, Integer.MAX_VALUE))
+                    + (next == null ? " end " + attempt.value : " retry " + digestCallee(execution, next));
             unit.close(
                     "unit-" + index,
-                    attempt.testMs,
-                    next == null ? attempt.endMs : next.testMs,
+                    attempt.startMs,
+                    next == null ? run.endMs() : next.startMs,
                     result,
-                    createKind(execution, -1 - feature, Digests.mixLong(input, digestStart(execution, attempt))));
+                    createKind(execution, -1 - feature, Digests.mixLong(input, digestCallee(execution, attempt))));
             attempt = next;
         }
     }
 
-    private static void writeGate(Execution execution, Attempt attempt, OpenSpan span) {
-        StateAccess.Gate gate = execution.site.getHandler().getState().findGate(attempt.step);
-        if (gate != null && !attempt.step.isAlwaysDenied()) {
-            writeTest(span, gate, attempt.step.feature(), attempt.testMs, attempt.isDenied());
-        }
-    }
-
-    private static void writeTest(OpenSpan span, StateAccess.Gate gate, int feature, long timeMs, boolean isClosed) {
-        SpanKind kind = new SpanKind.CounterTest(formatKey(gate.counter()), gate.threshold(), false);
-        span.openNextChild().close(formatGateName(feature), timeMs, timeMs, String.valueOf(isClosed), kind);
-    }
-
     private void writeAttempt(Execution execution, Attempt attempt, OpenSpan span) {
-        StateAccess state = execution.site.getHandler().getState();
         Step step = attempt.step;
-        for (StateAccess.Write write : state.listWrites(Event.ofStart(step))) {
-            writeAddition(span.openNextChild(), "add-before-", write, attempt.testMs);
-        }
         OpenSpan rpc = span.openNextChild();
         if (attempt.callee != null) {
             writeHandler(attempt.callee, rpc.openNextChild(), "handler");
@@ -205,22 +156,26 @@ public final class StructuredTrace {
                 step.latencyMs(),
                 formatDigest(digestCallee(execution, attempt)));
         rpc.close(step.name(), attempt.startMs, attempt.endMs, attempt.value, kind);
-        for (StateAccess.Write write : state.listWrites(Event.ofAnswer(step, attempt.value))) {
-            writeAddition(span.openNextChild(), "add-after-", write, attempt.endMs);
+        writeAccesses(execution, step.accesses(), span);
+    }
+
+    private static void writeAccesses(Execution execution, List<Access> accesses, OpenSpan span) {
+        for (Access access : accesses) {
+            Trace.CounterAccess made = execution.accessesByFeature[access.feature()];
+            if (made != null) {
+                writeAccess(made, span);
+            }
         }
     }
 
-    private static void writeAddition(OpenSpan span, String prefix, StateAccess.Write write, long timeMs) {
-        span.close(
-                prefix + write.counter(),
-                timeMs,
-                timeMs,
-                Results.OK,
-                new SpanKind.CounterAdd(formatKey(write.counter())));
-    }
-
-    private long digestStart(Execution execution, Attempt attempt) {
-        return Digests.mixLong(digestCallee(execution, attempt), attempt.startMs - attempt.testMs);
+    private static void writeAccess(Trace.CounterAccess access, OpenSpan span) {
+        span.openNextChild()
+                .close(
+                        formatSpanName(access.name()),
+                        access.timeMs(),
+                        access.timeMs(),
+                        access.value(),
+                        access.operation().toSpanKind());
     }
 
     private long digestCallee(Execution execution, Attempt attempt) {
@@ -249,9 +204,5 @@ public final class StructuredTrace {
     /** The {@code input} of an attempt is the formatted digest of the site that it reaches. */
     public static String formatDigest(long digest) {
         return Long.toHexString(digest);
-    }
-
-    private static String formatKey(int counter) {
-        return "counter-" + counter;
     }
 }

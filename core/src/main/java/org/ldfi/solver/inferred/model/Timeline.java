@@ -1,14 +1,14 @@
 package org.ldfi.solver.inferred.model;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 
-/** The virtual time and the counters of one simulated session. */
+/** The virtual time and the counters of one simulated invocation. */
 final class Timeline {
     private final PriorityQueue<Entry> entries = new PriorityQueue<>();
-    private final Int2ObjectMap<LongArrayList> additionTimesMs = new Int2ObjectOpenHashMap<>(0);
+    private final Map<String, LongArrayList> additionTimesMs = new HashMap<>(0);
     private long timeMs;
     private long entryCount;
 
@@ -39,12 +39,12 @@ final class Timeline {
         }
     }
 
-    void addToCounter(int counter, long delayMs) {
-        additionTimesMs.computeIfAbsent(counter, key -> new LongArrayList()).add(timeMs + delayMs);
+    void addToCounter(String key) {
+        additionTimesMs.computeIfAbsent(key, unused -> new LongArrayList()).add(timeMs);
     }
 
-    int countAdditionsBefore(int counter, long limitMs) {
-        LongArrayList timesMs = additionTimesMs.get(counter);
+    int countAdditionsBefore(String key, long limitMs) {
+        LongArrayList timesMs = additionTimesMs.get(key);
         int count = 0;
         for (int index = 0; timesMs != null && index < timesMs.size(); index++) {
             count += timesMs.getLong(index) < limitMs ? 1 : 0;

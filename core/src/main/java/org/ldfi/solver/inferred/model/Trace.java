@@ -1,23 +1,23 @@
 package org.ldfi.solver.inferred.model;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.Invocation;
-import org.ldfi.model.Results;
 
 /**
  * One observed execution of a handler or of the client. Times count from its start.
  *
  * @param attempts sorted by name
+ * @param accesses sorted by name
  * @param isComplete whether no span of the execution, or of those that it caused, is missing or malformed
  */
-public record Trace(String value, long durationMs, List<Attempt> attempts, boolean isComplete) {
+public record Trace(
+        String value, long durationMs, List<Attempt> attempts, List<CounterAccess> accesses, boolean isComplete) {
     /**
      * One attempt.
      *
-     * @param input the digest of its request, or empty if the target gave none
+     * @param input what identifies its request, or empty if the target gave nothing
      * @param isForwarded whether the request reached a handler
      * @param callee that handler's execution, unless it has been left out
      */
@@ -30,38 +30,39 @@ public record Trace(String value, long durationMs, List<Attempt> attempts, boole
             long endMs,
             boolean isForwarded,
             @Nullable Trace callee) {
-        /** Returns whether the caller closed its connection at the timeout, so that no proxy saw the handler end. */
-        public boolean hasUnseenEnd() {
-            return callee != null && value.equals(Results.TIMEOUT) && callee.isClosed();
-        }
-
         public Attempt withName(String newName) {
             return new Attempt(newName, instance, input, value, startMs, endMs, isForwarded, callee);
-        }
-
-        @Override
-        public String toString() {
-            return name + "=" + value + " " + startMs + ".." + endMs;
         }
 
         public Attempt withCallee(@Nullable Trace newCallee) {
             return new Attempt(name, instance, input, value, startMs, endMs, isForwarded, newCallee);
         }
 
-        /** Returns whether {@code other} made the same request and got the same result. */
-        public boolean matchesResult(@Nullable Attempt other) {
-            return other != null && name.equals(other.name) && input.equals(other.input) && value.equals(other.value);
+        @Override
+        public String toString() {
+            return name + "=" + value + " " + startMs + ".." + endMs;
         }
     }
 
+    /** One test of a counter, or addition to one. */
+    public record CounterAccess(String name, Access.Operation operation, String value, long timeMs) {}
+
     public @Nullable Attempt findAttempt(String name) {
+        return findByName(attempts, Attempt::name, name);
+    }
+
+    public @Nullable CounterAccess findAccess(String name) {
+        return findByName(accesses, CounterAccess::name, name);
+    }
+
+    private static <T> @Nullable T findByName(List<T> sorted, Function<T, String> getName, String name) {
         int low = 0;
-        int high = attempts.size() - 1;
+        int high = sorted.size() - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int order = attempts.get(middle).name().compareTo(name);
+            int order = getName.apply(sorted.get(middle)).compareTo(name);
             if (order == 0) {
-                return attempts.get(middle);
+                return sorted.get(middle);
             }
             low = order < 0 ? middle + 1 : low;
             high = order < 0 ? high : middle - 1;
@@ -69,33 +70,16 @@ public record Trace(String value, long durationMs, List<Attempt> attempts, boole
         return null;
     }
 
-    /** Returns whether the connection closed before the handler's response, which no stub can therefore replay. */
-    public boolean isClosed() {
-        return Values.getResult(value).equals(Results.CLOSED);
-    }
-
-    /** Lists what the execution did that could add to a counter. */
-    public List<Event> listEvents() {
-        List<Event> events = new ArrayList<>();
-        for (Attempt attempt : attempts) {
-            events.add(Event.ofStart(attempt.name()));
-            events.add(new Event(Event.Kind.ANSWER, Invocation.getCallName(attempt.name()), attempt.value()));
-        }
-        events.add(Event.ofReturn(value));
-        return events;
+    /** Returns the names of the attempts, and then those of the accesses. */
+    public List<String> listNames() {
+        return Stream.concat(
+                        attempts.stream().map(Attempt::name), accesses.stream().map(CounterAccess::name))
+                .toList();
     }
 
     public Trace withoutCallees() {
         return withAttempts(
                 attempts.stream().map(attempt -> attempt.withCallee(null)).toList());
-    }
-
-    /** Returns this execution as it would look if stubs had given the same answers. */
-    public Trace withoutForwarding() {
-        return withAttempts(attempts.stream()
-                .map(each -> new Attempt(
-                        each.name, each.instance, each.input, each.value, each.startMs, each.endMs, false, null))
-                .toList());
     }
 
     /** Returns this execution with one and the same input for all attempts. */
@@ -107,23 +91,20 @@ public record Trace(String value, long durationMs, List<Attempt> attempts, boole
     }
 
     public Trace withAttempts(List<Attempt> newAttempts) {
-        return new Trace(value, durationMs, newAttempts, isComplete);
+        return new Trace(value, durationMs, newAttempts, accesses, isComplete);
     }
 
-    /** Returns whether {@code other} has the same result and attempts, apart from times and instances. */
-    public boolean matchesResults(Trace other) {
+    /** Returns whether {@code other} did the same at the same times, apart from the instances that got its attempts. */
+    public boolean matchesTrace(Trace other) {
         return value.equals(other.value)
-                && attempts.size() == other.attempts.size()
-                && attempts.stream().allMatch(attempt -> attempt.matchesResult(other.findAttempt(attempt.name())));
+                && durationMs == other.durationMs
+                && accesses.equals(other.accesses)
+                && describeAttempts().equals(other.describeAttempts());
     }
 
-    /** Returns whether {@code other}, which has the same attempts, has the same times. */
-    public boolean matchesTimes(Trace other) {
-        return durationMs == other.durationMs
-                && IntStream.range(0, attempts.size())
-                        .allMatch(index -> attempts.get(index).startMs()
-                                        == other.attempts.get(index).startMs()
-                                && attempts.get(index).endMs()
-                                        == other.attempts.get(index).endMs());
+    private List<?> describeAttempts() {
+        return attempts.stream()
+                .map(each -> List.of(each.name, each.input, each.value, each.startMs, each.endMs))
+                .toList();
     }
 }

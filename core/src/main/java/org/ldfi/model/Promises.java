@@ -1,0 +1,44 @@
+package org.ldfi.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a target with plain evidence declares about its code. ldfi assumes none of it by itself. docs/probes.md defines each promise.
+ *
+ * @param equalInputs whether an attempt's {@code input} holds all that its handler reads of the request
+ * @param fixedTiming whether handlers depend on time only through fixed timeouts and deadlines
+ * @param stateKeys the counters that are all the state which handlers share, or null if that is not declared
+ * @param checkKeys the counters that are all that the final check reads, or null if that is not declared
+ */
+public record Promises(
+        boolean equalInputs,
+        boolean fixedTiming,
+        @Nullable List<String> stateKeys,
+        @Nullable List<String> checkKeys) {
+    public static final Promises NONE = new Promises(false, false, null, null);
+
+    /** Returns all four promises. */
+    public static Promises of(List<String> stateKeys, List<String> checkKeys) {
+        return new Promises(true, true, stateKeys, checkKeys);
+    }
+
+    /** Returns the protocol's names of the promises that are not declared. */
+    public List<String> listMissing() {
+        List<String> names = new ArrayList<>();
+        if (!equalInputs) {
+            names.add("equal_inputs");
+        }
+        if (!fixedTiming) {
+            names.add("fixed_timing");
+        }
+        if (stateKeys == null) {
+            names.add("state");
+        }
+        if (checkKeys == null) {
+            names.add("check");
+        }
+        return names;
+    }
+}
