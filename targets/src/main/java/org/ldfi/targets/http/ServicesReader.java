@@ -151,7 +151,7 @@ public final class ServicesReader {
                     || service.readOrDefault("start", YamlNode::asString, "").matches("(?s).*\\$\\{?PORT\\b.*");
             return new Readiness(needsPort ? PortUse.REQUIRED : PortUse.OPTIONAL, null);
         }
-        return switch (node.asString()) {
+        return switch (node.asString().toLowerCase(Locale.ROOT)) {
             case "port" -> new Readiness(PortUse.REQUIRED, null);
             case "grpc" -> new Readiness(PortUse.REQUIRED, ReadinessCheck.GRPC_HEALTH_PATH);
             case "started" -> {
