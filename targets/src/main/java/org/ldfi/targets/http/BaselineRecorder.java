@@ -103,7 +103,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         int failureCount = 0;
         for (int startCount = 1; ; startCount++) {
             Set<String> restarted = isStateless && copy.isHealthy() ? Set.of() : copy.restartSystem();
-            if (bed.file.hasTcpService()) {
+            if (copy.getRegistry().hasUntracedMessages()) {
                 bed.backgroundCommands.watchFirstCopy(copy);
             }
             bed.warmUp(lease, experiment);

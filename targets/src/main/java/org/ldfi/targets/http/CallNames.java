@@ -87,15 +87,15 @@ final class CallNames {
         }
     }
 
-    /** Records that a call to {@code instance} got no fault: by {@code ignoredGlob}, or else as a background command. */
-    void recordBypass(String instance, @Nullable String ignoredGlob) {
+    void recordBypassedInstance(String instance) {
         bypassedInstances.add(instance);
-        if (ignoredGlob != null) {
-            ignoredCalls.add(ignoredGlob + " of " + Call.getService(instance));
-        }
     }
 
-    /** Returns the instances that, during a run, got an ignored call or a background command. */
+    void recordIgnoredCall(String service, String glob) {
+        ignoredCalls.add(glob + " of " + service);
+    }
+
+    /** Returns the instances, apart from those of entry services, that during a run got an ignored call or a background command. */
     List<String> listBypassedInstances() {
         return List.copyOf(bypassedInstances);
     }

@@ -65,12 +65,15 @@ final class ServiceNaming implements CallNaming {
 
     @Override
     public void recordBypass(String method, String target) {
-        if (method.isEmpty()) {
-            names.recordBypass(instance.name(), null);
-        } else if (!isHealthCheck(target)) {
-            names.recordBypass(
-                    instance.name(),
-                    Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
+        boolean isCommand = method.isEmpty();
+        if (isCommand || !isHealthCheck(target)) {
+            if (!isEntry) {
+                // A crash of the entry service would fail every request.
+                names.recordBypassedInstance(instance.name());
+            }
+            if (!isCommand) {
+                names.recordIgnoredCall(instance.service().name(), Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
+            }
         }
     }
 
