@@ -1,5 +1,8 @@
 package org.ldfi.targets.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,9 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Shell;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.ldfi.cli.CommandResult.runLdfi;
 
 /** Whole campaigns on the processes of {@code protocols.py}. They mostly wait for timeouts, so they run side by side. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -43,32 +43,48 @@ class ProtocolFaultsIT {
                     frontRole + option,
                     storeRole + option,
                     storeKeys,
-                    REQUEST + "expect: {body_contains: ok" + (storeRole.equals("hotel") ? ", command: '" + CHECK + "'}" : "}"));
-            runLdfi("run", "--services", file, "--max-faults=1", "--fault-kinds=" + kinds, "--output", directory.resolve("out" + option))
+                    REQUEST + "expect: {body_contains: ok"
+                            + (storeRole.equals("hotel") ? ", command: '" + CHECK + "'}" : "}"));
+            runLdfi(
+                            "run",
+                            "--services",
+                            file,
+                            "--max-faults=1",
+                            "--fault-kinds=" + kinds,
+                            "--output",
+                            directory.resolve("out" + option))
                     .assertExitCode(option.isEmpty() ? ExitCode.FINDINGS : ExitCode.OK);
         }
 
-        assertThat(runLdfi("fault-sets", directory.resolve("out")).out().lines()).containsExactly(expectedSet);
+        assertThat(runLdfi("fault-sets", directory.resolve("out")).out().lines())
+                .containsExactly(expectedSet);
     }
 
     @Test
     void verdictNamesTheCallsThatIgnoreKeptFromFaults() throws IOException {
         Path file = writeServices("context_loser", "leaf", "ignore: [/convert, /metrics]", REQUEST);
 
-        CommandResult run = runLdfi("run", "--services", file, "--fault-kinds=error", "--output", directory.resolve("out"));
+        CommandResult run =
+                runLdfi("run", "--services", file, "--fault-kinds=error", "--output", directory.resolve("out"));
 
-        assertThat(run.assertExitCode(ExitCode.OK).out()).containsIgnoringWhitespaces("not tested: the calls to /convert of store").doesNotContain("/metrics");
+        assertThat(run.assertExitCode(ExitCode.OK).out())
+                .containsIgnoringWhitespaces("not tested: the calls to /convert of store")
+                .doesNotContain("/metrics");
     }
 
     @Test
     void valueFromTheEnvironmentIsSentAndIsNeitherStoredNorPrinted() throws Exception {
         String request = "request: {service: front, path: '/page?key=${env.TOKEN}'}\n";
-        Path file = writeServices("token_leaker", "leaf", "replicas: 1",
+        Path file = writeServices(
+                "token_leaker",
+                "leaf",
+                "replicas: 1",
                 request + "expect: {command: 'tee /dev/stderr | grep -q \"^ok key=dummy%2B\"'}");
         Shell shell = Shell.createInCheckout(directory);
         String prefix = "TOKEN=dummy+Quixote ldfi ";
 
-        CommandResult run = shell.runCommand(prefix + "run --max-faults 1 --fault-kinds error --output out --services " + file)
+        CommandResult run = shell.runCommand(
+                        prefix + "run --max-faults 1 --fault-kinds error --output out --services " + file)
                 .assertExitCode(ExitCode.FINDINGS);
         shell.runCommand("ldfi validate --services " + file).assertRefused("TOKEN is not set");
         writeServices("token_leaker", "leaf", "replicas: 1", request + "expect: {status: 204}");

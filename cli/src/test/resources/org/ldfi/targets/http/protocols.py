@@ -1,4 +1,7 @@
-"""Services whose defects need a cut stream, a late request or a lost WebSocket message. `protocols.py ROLE [--fixed]` serves one role."""
+"""Services whose defects need a cut stream, a late request or a lost WebSocket message.
+
+`protocols.py ROLE [--fixed]` serves one role.
+"""
 
 import os
 import socket
@@ -129,4 +132,5 @@ class Handler(BaseHTTPRequestHandler):
             self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/x-ndjson\r\n\r\n" + body.encode())
 
 
-ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), MongoHandler if ROLE == "mongo" else Handler).serve_forever()
+ADDRESS = ("127.0.0.1", int(os.environ["PORT"]))
+ThreadingHTTPServer(ADDRESS, MongoHandler if ROLE == "mongo" else Handler).serve_forever()

@@ -72,7 +72,9 @@ final class ServiceNaming implements CallNaming {
                 names.recordBypassedInstance(instance.name());
             }
             if (!isCommand) {
-                names.recordIgnoredCall(instance.service().name(), Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
+                names.recordIgnoredCall(
+                        instance.service().name(),
+                        Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
             }
         }
     }

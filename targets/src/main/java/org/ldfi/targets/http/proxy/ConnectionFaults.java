@@ -34,7 +34,7 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         Run run = instance.registry.getExclusiveRun();
         String name = instance.route.instance();
         if (run != null && !isSilenced && run.plan.faults().contains(new Fault(FaultKind.HANG, name))) {
-            silenceConnection(run, true);
+            discardMessages(run, true);
             // A caller may not get past its handshake, so any bytes count as the attempt that the hang met.
             run.recordHang(name);
         }
@@ -79,7 +79,7 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         Injection.Action action = attempt.injection.action();
         if (action.isDrop()) {
             droppedAttempt = attempt;
-            silenceConnection(attempt.run, action == Injection.Action.DROP_REQUEST);
+            discardMessages(attempt.run, action == Injection.Action.DROP_REQUEST);
             return isRequest && !dropsCallerBytes;
         }
         if (!isRequest && action.endsConnection()) {
@@ -91,7 +91,7 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         return true;
     }
 
-    private void silenceConnection(Run run, boolean includesCallerBytes) {
+    private void discardMessages(Run run, boolean includesCallerBytes) {
         isSilenced = true;
         dropsCallerBytes = includesCallerBytes;
         Runnable closer = () -> Channels.closeAbruptly(caller);

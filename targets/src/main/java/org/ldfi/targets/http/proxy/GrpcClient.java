@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.LimitExceededException;
 
 /** Makes a gRPC call with one request message, for ldfi's own request and for health checks. */
+@SuppressWarnings("FutureReturnValueIgnored") // The listeners only pass the end of one future to another.
 public final class GrpcClient {
     /** Bounds the memory for a response of the entry service, in gRPC as in HTTP. */
     public static final int MAX_RESPONSE_BYTES = 64 << 20;
@@ -84,9 +85,9 @@ public final class GrpcClient {
                         headers,
                         EmptyHttpHeaders.INSTANCE),
                 client::readPart);
-        var unusedFailure = isComplete.thenRun(() -> client.response.completeExceptionally(
+        isComplete.thenRun(() -> client.response.completeExceptionally(
                 new IOException("the connection closed before the response ended")));
-        var unusedClosing = client.response.whenComplete((result, cause) -> isComplete.cancel(false));
+        client.response.whenComplete((result, cause) -> isComplete.cancel(false));
         return client.response;
     }
 

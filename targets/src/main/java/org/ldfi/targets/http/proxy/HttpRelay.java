@@ -239,7 +239,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
                 backlog.peekBody(Statuses.isGrpc(request.headers().get(HttpHeaderNames.CONTENT_TYPE, "")), isPaused);
         if (body == null && HttpUtil.is100ContinueExpected(request)) {
             lastPartNanos = System.nanoTime();
-            injector.inviteBody(request);
+            injector.answerExpectHeader(request);
         }
         if (body == null && !HttpUtil.isContentLengthSet(request)) {
             instance.eventLoop.schedule(this::forwardRequests, BODY_PAUSE_NANOS, TimeUnit.NANOSECONDS);

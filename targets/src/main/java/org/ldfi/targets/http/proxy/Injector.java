@@ -27,7 +27,7 @@ final class Injector {
     void replaceHandler(Exchange exchange) {
         if (exchange.action == Injection.Action.DELAY_REQUEST) {
             // The proxy needs the body in order to deliver it later.
-            inviteBody(exchange.request);
+            answerExpectHeader(exchange.request);
         }
         prepareOutput(exchange);
         if (exchange.action == Injection.Action.DROP_REQUEST) {
@@ -42,12 +42,12 @@ final class Injector {
             // A streaming caller may wait for the response before it ends its request.
             writeAnswer(exchange);
         } else {
-            inviteBody(exchange.request);
+            answerExpectHeader(exchange.request);
         }
     }
 
     /** Answers {@code Expect: 100-continue} in place of the instance, which then must not see the header. */
-    void inviteBody(HttpRequest request) {
+    void answerExpectHeader(HttpRequest request) {
         if (HttpUtil.is100ContinueExpected(request)) {
             request.headers().remove(HttpHeaderNames.EXPECT);
             relay.output.writePart(

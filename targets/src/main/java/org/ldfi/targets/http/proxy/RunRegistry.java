@@ -49,8 +49,13 @@ public final class RunRegistry {
     public boolean requiresExclusiveRun(FaultSet faults) {
         return faults.countCrashes() > 0
                 || !faults.collectSubjects(FaultKind.RESET).isEmpty()
-                || instances.stream()
-                        .anyMatch(instance -> instance.route.protocol() == Protocol.TCP || instance.hasWebSocket);
+                || hasUntracedMessages();
+    }
+
+    /** Returns whether the system has a plain TCP service or has opened a WebSocket, whose messages carry no trace id. */
+    public boolean hasUntracedMessages() {
+        return instances.stream()
+                .anyMatch(instance -> instance.route.protocol() == Protocol.TCP || instance.hasWebSocket);
     }
 
     /**
