@@ -40,8 +40,8 @@ final class OutputOptions {
     /** Prints the summary of an exported campaign, writes its reports, and returns the exit code. */
     int publishResult(CampaignDirectory directory, PrintWriter out) {
         CampaignResult result = directory.readResult();
-        ResultSummary.printFindings(result, directory.getPath(), out);
         Report report = reportOptions.writeReports(directory);
+        ResultSummary.printProblems(report, directory.getPath(), out);
         ResultSummary.printVerdict(report, directory.getPath(), out);
         ReportOptions.printStatuses(report, out);
         return ExitCode.ofCampaign(result.stopReason(), report.countUnacceptedFindings());

@@ -9,6 +9,7 @@ import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
+import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
@@ -41,7 +42,7 @@ final class ReplayCommand extends Subcommand {
     @Override
     public Integer call() throws TargetException {
         CampaignDirectory directory = CampaignDirectory.open(path);
-        FindingRecord finding = directory.readFinding(findingId);
+        FindingRecord finding = Comparison.readFinding(directory, findingId);
         TargetSpec otherSpec = targetOptions.findSpec();
         TargetSpec spec = otherSpec == null ? DirectoryTarget.readSpec(directory) : otherSpec;
         try (TargetFactory factory = targetOptions.createFactory(spec);

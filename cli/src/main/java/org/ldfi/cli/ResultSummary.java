@@ -11,27 +11,53 @@ import org.apache.commons.text.WordUtils;
 import org.ldfi.report.Report;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.format.HtmlReport;
+import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultFacts;
+import org.ldfi.report.text.ResultText;
 import org.ldfi.report.text.ResultWarnings;
 
-/** Prints a campaign's result for a person: the findings, then the verdict with its scope, which stays on screen. */
+/** Prints a campaign's result for a person: the top problems, then the verdict with its scope, which stays on screen. */
 public final class ResultSummary {
-    private static final int MAX_LISTED_FINDINGS = 20;
     private static final int VALUE_WIDTH = 86;
-    private static final String LINE_BREAK = "\n" + " ".repeat(14);
 
     private ResultSummary() {}
 
-    static void printFindings(CampaignResult result, Path directory, PrintWriter out) {
-        List<FindingRecord> findings = result.findings();
-        findings.stream().limit(MAX_LISTED_FINDINGS).forEach(finding -> printFinding(finding, result, directory, out));
-        if (findings.size() > MAX_LISTED_FINDINGS) {
-            out.println("... and " + formatCount(findings.size() - MAX_LISTED_FINDINGS, "more finding")
-                    + " in result.json and report.html\n");
+    static void printProblems(Report report, Path directory, PrintWriter out) {
+        List<Problem> problems = report.problems();
+        if (problems.isEmpty()) {
+            return;
         }
+        out.println(formatCount(problems.size(), "problem") + ", each with one place to change"
+                + (problems.size() > 1 ? "; the most urgent first" : "") + ":\n");
+        for (Problem problem : problems.subList(0, Math.min(problems.size(), Problem.TOP_COUNT))) {
+            printProblem(problem, report.result(), out);
+            FindingRecord finding = report.getFirstEntry(problem).finding();
+            int otherCount = problem.findingIds().size() - 1;
+            printField("finding", finding.id() + (otherCount == 0 ? "" : ", and " + otherCount + " more"), out);
+            printField("", wrapText(CauseSentence.describeCause(finding)), out);
+            printField("faults", finding.faults().size() == 0 ? List.of(finding.faults().toString()) : finding.faults().getIds(), out);
+            printField("replay", Formats.formatShortCommand("replay", directory) + " " + finding.id(), out);
+            out.println();
+        }
+        if (problems.size() > Problem.TOP_COUNT) {
+            out.println("... and " + formatCount(problems.size() - Problem.TOP_COUNT, "more problem") + ": "
+                    + Formats.formatShortCommand("show", directory) + "\n");
+        }
+    }
+
+    /** Prints what goes wrong, the change, and the requests that it affects. */
+    public static void printProblem(Problem problem, CampaignResult result, PrintWriter out) {
+        String prefix = (problem.accepted() ? "Accepted. " : "") + (problem.brokenInvariant() ? "Broken invariant. " : "");
+        out.println(problem.id() + "  " + String.join("\n" + " ".repeat(problem.id().length() + 2), wrapText(prefix + problem.title() + ".")));
+        printField("change", wrapText(problem.change()), out);
+        printField("affects", String.format(Locale.ROOT, "%s%,d of %s; the smallest failing set has %s",
+                ResultText.describeBound(result),
+                problem.affectedRequestCount(),
+                formatCount(result.scope().requestCount(), "request"),
+                formatCount(problem.faultCount(), "fault")), out);
     }
 
     /** Prints the verdict, what qualifies it, and the path of the HTML report in {@code directory}. */
@@ -42,29 +68,8 @@ public final class ResultSummary {
         printField("report", directory.resolve(HtmlReport.FILE_NAME).toString(), out);
     }
 
-    private static void printFinding(FindingRecord finding, CampaignResult result, Path directory, PrintWriter out) {
-        out.println(finding.id() + "  "
-                + WordUtils.wrap(sanitizeText(CauseSentence.describeCause(finding)), VALUE_WIDTH, LINE_BREAK, false));
-        printField(
-                "faults",
-                finding.faults().size() == 0
-                        ? List.of(finding.faults().toString())
-                        : finding.faults().getIds(),
-                out);
-        String share = String.format(
-                Locale.ROOT,
-                "%,d of %s; %s for request %d, seed %d",
-                finding.affectedRequestCount(),
-                formatCount(result.scope().requestCount(), "request"),
-                formatCount(finding.faultSetCount(), "minimal set"),
-                finding.requestIndex(),
-                finding.seed());
-        printField("affects", share, out);
-        printField(
-                "replay",
-                Formats.getProgramName() + " replay " + Formats.quotePath(directory) + " " + finding.id(),
-                out);
-        out.println();
+    private static List<String> wrapText(String text) {
+        return WordUtils.wrap(sanitizeText(text), VALUE_WIDTH, "\n", false).lines().toList();
     }
 
     static void printField(String label, String value, PrintWriter out) {

@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.Comparison.Change;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.ServiceMap;
+import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
@@ -18,17 +20,21 @@ import org.ldfi.report.text.ResultText;
 /**
  * Everything that the HTML, Markdown and JUnit files say about one campaign.
  *
+ * @param problems by rank
  * @param entries the campaign's findings: accepted ones last, then new ones first, then smallest first
  * @param comparison null without a baseline
  * @param unusedAcceptances those that name no finding of this campaign
+ * @param absentFindings the baseline's findings that this campaign does not list
  * @param learnedModels for each service, the lines that describe its inferred lineage; empty for the other searches
  */
 public record Report(
         CampaignResult result,
+        List<Problem> problems,
         List<Entry> entries,
         @Nullable Comparison comparison,
         ServiceMap serviceMap,
         List<Acceptance> unusedAcceptances,
+        List<AbsentFinding> absentFindings,
         SortedMap<String, List<String>> learnedModels) {
 
     /**
@@ -50,6 +56,14 @@ public record Report(
             SortedMap<Integer, Long> setCountsBySize,
             List<FaultSet> sampleSets) {}
 
+    /** @param replay the command that runs the finding on this campaign's target if it still fails there; otherwise empty */
+    public record AbsentFinding(Comparison.Change change, String sentence, String replay) {}
+
+    /** Returns the entry of the most important finding of {@code problem}. */
+    public Entry getFirstEntry(Problem problem) {
+        return entries.stream().filter(entry -> entry.finding().id().equals(problem.findingIds().get(0))).findFirst().orElseThrow();
+    }
+
     /** Returns whether the search reached its end, so that the campaign has no findings but the listed ones. */
     public boolean isComplete() {
         return result.stopReason() == StopReason.COMPLETE;
@@ -62,8 +76,8 @@ public record Report(
 
     /** Returns the number of earlier findings that are outside this campaign's scope, and failed when they ran again. */
     public long countStillFailingFindings() {
-        return getAbsentChanges().stream()
-                .filter(change -> change.status() == Comparison.Status.ONGOING)
+        return absentFindings.stream()
+                .filter(absent -> absent.change().status() == Comparison.Status.ONGOING)
                 .count();
     }
 
@@ -80,13 +94,4 @@ public record Report(
                 : verdict + "; " + failures;
     }
 
-    /** Returns the baseline's findings that this campaign does not list. */
-    public List<Comparison.Change> getAbsentChanges() {
-        List<String> ids = result.findings().stream().map(FindingRecord::id).toList();
-        return comparison == null
-                ? List.of()
-                : comparison.changes().stream()
-                        .filter(change -> !ids.contains(change.finding().id()))
-                        .toList();
-    }
 }

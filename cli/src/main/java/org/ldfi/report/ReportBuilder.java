@@ -1,6 +1,7 @@
 package org.ldfi.report;
 
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.compare.Acceptance;
@@ -19,12 +22,15 @@ import org.ldfi.report.compare.Comparison.Change;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.CallGraph;
+import org.ldfi.report.map.ServiceMap;
 import org.ldfi.report.map.ServiceMapBuilder;
+import org.ldfi.report.problem.ProblemGroups;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.InferredLineageText;
+import org.ldfi.report.trace.CallSite;
 import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 
@@ -52,7 +58,7 @@ public final class ReportBuilder {
     }
 
     private final Map<String, Change> changesById = new HashMap<>();
-    private final Map<String, Acceptance> acceptancesById = new LinkedHashMap<>();
+    private final List<Acceptance> acceptances;
     private final @Nullable Comparison comparison;
     private final LocalDate today;
 
@@ -65,47 +71,65 @@ public final class ReportBuilder {
                     .changes()
                     .forEach(change -> changesById.put(change.finding().id(), change));
         }
-        acceptances.forEach(acceptance -> acceptancesById.put(acceptance.id(), acceptance));
+        this.acceptances = acceptances;
     }
 
     public Report build(CampaignDirectory directory, TraceSource source) {
         CampaignResult result = directory.readResult();
-        moveRenamedAcceptances(result.findings());
+        List<CallSite> modelCalls = source.modelCalls().get();
+        ProblemGroups groups = new ProblemGroups(result.findings(), modelCalls);
+        AcceptanceTable accepted = new AcceptanceTable(acceptances, result.findings(), groups, today);
         List<FindingRecord> findings = result.findings().stream()
-                .sorted(Comparator.comparing(this::isAccepted)
+                .sorted(Comparator.comparing(accepted::isAccepted)
                         .thenComparing(finding -> !isNew(finding))
                         .thenComparingInt(finding -> finding.faults().size())
                         .thenComparingInt(finding -> -finding.affectedRequestCount()))
                 .toList();
-        DiagnosisFile diagnosisFile = DiagnosisFileUpdater.updateFile(directory, findings, source);
-
+        ExperimentScan scan = ExperimentScan.read(directory);
+        DiagnosisFile diagnoses = DiagnosisFileUpdater.updateFile(directory, groups.sortByProblem(findings), source, scan.faultFreeExperiments());
+        FailingSetDiagram sets = directory.readFailingSets();
         Map<String, SetSummary> summariesById = new LinkedHashMap<>();
         findings.forEach(finding -> summariesById.put(finding.id(), new SetSummary(finding)));
-        ServiceMapBuilder mapBuilder = new ServiceMapBuilder(
-                new CallGraph(diagnosisFile.calls()),
-                directory.readManifest().options().filter().toPredicate());
-        mapBuilder.addFailingSets(directory.readFailingSets());
-        summarizeSets(directory.readFailingSets(), summariesById);
+        summarizeSets(sets, summariesById);
         List<Report.Entry> entries = summariesById.values().stream()
-                .map(summary -> createEntry(summary, diagnosisFile, directory))
+                .map(summary -> createEntry(summary, diagnoses, accepted, directory))
                 .toList();
+        CallGraph graph = new CallGraph(Stream.of(modelCalls, diagnoses.calls(), scan.realCalls()).flatMap(Collection::stream).toList());
+        return new Report(
+                result,
+                groups.rankProblems(findings, sets, result.scope().requestCount(), accepted::isAccepted,
+                        finding -> diagnoses.findDiagnosis(finding).orElse(NO_DIAGNOSIS).findCountingServices()),
+                entries,
+                comparison,
+                buildMap(directory, result, graph, scan, entries),
+                accepted.getUnusedAcceptances(),
+                listAbsentFindings(directory, result),
+                InferredLineageText.describeServices(directory));
+    }
+
+    private static ServiceMap buildMap(CampaignDirectory directory, CampaignResult result, CallGraph graph, ExperimentScan scan, List<Report.Entry> entries) {
+        ServiceMapBuilder builder = new ServiceMapBuilder(graph, directory.readManifest().options().filter().toPredicate());
+        builder.addFailingSets(directory.readFailingSets());
+        scan.crashedServices().forEach(builder::addService);
         for (Report.Entry entry : entries) {
             // The final check of a counter belongs to no service; the services that add to it hold the cause.
             String service = entry.finding().cause().service();
             (service.isEmpty() ? entry.diagnosis().findCountingServices() : Set.of(service))
-                    .forEach(origin ->
-                            mapBuilder.addOrigin(origin, entry.finding().id()));
+                    .forEach(origin -> builder.addOrigin(origin, entry.finding().id()));
         }
-        return new Report(
-                result,
-                entries,
-                comparison,
-                mapBuilder.build(result),
-                acceptancesById.entrySet().stream()
-                        .filter(entry -> !summariesById.containsKey(entry.getKey()))
-                        .map(Map.Entry::getValue)
-                        .toList(),
-                InferredLineageText.describeServices(directory));
+        return builder.build(result);
+    }
+
+    private List<Report.AbsentFinding> listAbsentFindings(CampaignDirectory directory, CampaignResult result) {
+        Set<String> ids = result.findings().stream().map(FindingRecord::id).collect(Collectors.toSet());
+        return Stream.ofNullable(comparison)
+                .flatMap(present -> present.changes().stream())
+                .filter(change -> !ids.contains(change.finding().id()))
+                .map(change -> new Report.AbsentFinding(
+                        change,
+                        CauseSentence.describeCause(change.finding()),
+                        change.status() == Comparison.Status.ONGOING ? Formats.formatReplayCommand(directory.getPath(), change.finding().id()) : ""))
+                .toList();
     }
 
     private static void summarizeSets(FailingSetDiagram sets, Map<String, SetSummary> summariesById) {
@@ -124,21 +148,7 @@ public final class ReportBuilder {
                         .addSample(set.faults()));
     }
 
-    /**
-     * Passes the acceptance of an id that no finding has to the first finding that had it in release 0.1.0. While the id
-     * still names a finding, another cause that shared it is not accepted.
-     */
-    private void moveRenamedAcceptances(List<FindingRecord> findings) {
-        List<String> ids = findings.stream().map(FindingRecord::id).toList();
-        for (FindingRecord finding : findings) {
-            String formerId = finding.cause().formerId();
-            if (acceptancesById.containsKey(formerId) && !ids.contains(formerId)) {
-                acceptancesById.putIfAbsent(finding.id(), acceptancesById.remove(formerId));
-            }
-        }
-    }
-
-    private Report.Entry createEntry(SetSummary summary, DiagnosisFile diagnosisFile, CampaignDirectory directory) {
+    private Report.Entry createEntry(SetSummary summary, DiagnosisFile diagnosisFile, AcceptanceTable accepted, CampaignDirectory directory) {
         FindingRecord finding = summary.finding;
         return new Report.Entry(
                 finding,
@@ -146,16 +156,11 @@ public final class ReportBuilder {
                 CauseSentence.describeCause(finding),
                 Formats.formatReplayCommand(directory.getPath(), finding.id()),
                 changesById.get(finding.id()),
-                acceptancesById.get(finding.id()),
-                isAccepted(finding),
+                accepted.findAcceptance(finding),
+                accepted.isAccepted(finding),
                 diagnosisFile.findDiagnosis(finding).orElse(NO_DIAGNOSIS),
                 summary.countsBySize,
                 List.copyOf(summary.smallestSets));
-    }
-
-    private boolean isAccepted(FindingRecord finding) {
-        Acceptance acceptance = acceptancesById.get(finding.id());
-        return acceptance != null && !acceptance.isExpired(today);
     }
 
     private boolean isNew(FindingRecord finding) {

@@ -11,6 +11,18 @@ import org.ldfi.model.TraceNode;
  * @param cause a violation, which names no replica, attempt number or call path, so that it is the same under every seed
  */
 public record FailurePath(List<TraceNode> nodes, Cause cause) {
+    public static final String NO_ATTEMPT_SUCCEEDED = "no attempt succeeded";
+    public static final String DEADLINE_EXCEEDED = "deadline exceeded";
+    public static final String LIMIT_REACHED = "counter limit reached";
+
+    /** Starts the mechanism of a step that made a result itself, which follows. */
+    public static final String RETURNED = "returned ";
+
+    /** Each starts the mechanism of a failed final check of a counter, whose threshold follows. */
+    public static final String COUNT_AT_LEAST = "final count at least ";
+
+    public static final String COUNT_BELOW = "final count below ";
+
     /** Starts the mechanism of a call that timed out while its handler waited for another call, whose name follows. */
     public static final String WAITED_FOR = "timed out while its handler waited for ";
 

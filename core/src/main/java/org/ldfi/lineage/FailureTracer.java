@@ -84,7 +84,7 @@ final class FailureTracer {
         }
         if (check != null && check.getKind() instanceof SpanKind.CounterTest test) {
             path.add(check);
-            String relation = check.getResult().equals(Results.TRUE) ? "final count at least " : "final count below ";
+            String relation = check.getResult().equals(Results.TRUE) ? FailurePath.COUNT_AT_LEAST : FailurePath.COUNT_BELOW;
             return createCause(test.key(), relation + test.atLeast());
         }
         return createCause(step, result);
@@ -96,7 +96,7 @@ final class FailureTracer {
         String result = node.getResult();
         if (node.getKind() instanceof SpanKind.Rpc rpc) {
             if (children.isEmpty() || (isFailure(result) && !hasFailedHandler(node))) {
-                Cause cause = createCause(SpanNames.getCallName(node.getName()), "no attempt succeeded");
+                Cause cause = createCause(SpanNames.getCallName(node.getName()), FailurePath.NO_ATTEMPT_SUCCEEDED);
                 TraceNode delay = findDelayingCall(node);
                 return cause.refine(
                         service,
@@ -113,7 +113,7 @@ final class FailureTracer {
         if (node.getKind() instanceof SpanKind.Deadline
                 && result.equals(Results.TIMEOUT)
                 && (children.isEmpty() || children.get(0).getEndMs() > node.getEndMs())) {
-            return createCause(step, "deadline exceeded");
+            return createCause(step, FailurePath.DEADLINE_EXCEEDED);
         }
         TraceNode source = isFailure(result)
                 ? findFailedChild(children)
@@ -127,10 +127,10 @@ final class FailureTracer {
             if (last.getKind() instanceof SpanKind.CounterTest test
                     && last.getResult().equals(Results.TRUE)) {
                 path.add(last);
-                return createCause(test.key(), "counter limit reached");
+                return createCause(test.key(), FailurePath.LIMIT_REACHED);
             }
         }
-        return source != null ? enterChild(source) : createCause(step, "returned " + result);
+        return source != null ? enterChild(source) : createCause(step, FailurePath.RETURNED + result);
     }
 
     /**
@@ -155,7 +155,7 @@ final class FailureTracer {
         }
         if (compensationId == null) {
             String name = SpanNames.isGeneratedName(source.getName()) ? step : source.getName();
-            compensationId = createCause(name, "returned " + source.getResult()).computeId();
+            compensationId = createCause(name, FailurePath.RETURNED + source.getResult()).computeId();
         }
         return skipCompensation(failure, siblings);
     }

@@ -12,11 +12,12 @@ import org.ldfi.meshfile.TextFile;
 import org.ldfi.meshfile.YamlNode;
 import org.ldfi.meshfile.YamlTreeBuilder;
 import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.problem.Problem;
 
 /** Reads the YAML or JSON file of accepted findings. */
 final class AcceptedFindingsFile {
     private static final int FORMAT_VERSION = 1;
-    private static final Pattern FINDING_ID = Pattern.compile("[0-9a-f]{12}");
+    private static final Pattern ID = Pattern.compile("([0-9a-f]{2}|" + Problem.ID_PREFIX + ")[0-9a-f]{10}");
 
     private AcceptedFindingsFile() {}
 
@@ -41,8 +42,8 @@ final class AcceptedFindingsFile {
 
     private static String readId(YamlNode node) {
         String id = readText(node).toLowerCase(Locale.ROOT);
-        if (!FINDING_ID.matcher(id).matches()) {
-            throw node.createError("id must be a finding's 12 hexadecimal digits, but is '" + id + "'");
+        if (!ID.matcher(id).matches()) {
+            throw node.createError("id must be a finding's 12 hexadecimal digits, or a problem's p- and 10, but is '" + id + "'");
         }
         return id;
     }

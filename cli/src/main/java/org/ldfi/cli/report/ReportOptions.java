@@ -6,8 +6,9 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ import org.ldfi.report.format.FindingText;
 import org.ldfi.report.format.HtmlReport;
 import org.ldfi.report.format.JUnitReport;
 import org.ldfi.report.format.MarkdownReport;
+import org.ldfi.report.problem.Problem;
+import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.StopReason;
@@ -108,6 +111,7 @@ public final class ReportOptions {
     private Report writeReports(CampaignDirectory directory, TraceSource source, List<Acceptance> acceptances) {
         new StoredAcceptances(acceptances).write(directory);
         Report report = buildReport(directory, source, acceptances);
+        new ProblemFile(report.problems()).write(directory);
         Path path = directory.getPath();
         AtomicFiles.write(path.resolve(HtmlReport.FILE_NAME), output -> HtmlReport.write(report, output));
         AtomicFiles.write(path.resolve(JUnitReport.FILE_NAME), output -> JUnitReport.write(report, output));
@@ -122,10 +126,18 @@ public final class ReportOptions {
             out.println();
             CompareCommand.printComparison(comparison, out);
         }
-        List<String> lines = new ArrayList<>();
-        report.entries().stream()
-                .filter(entry -> entry.acceptance() != null)
-                .forEach(entry -> lines.add(entry.finding().id() + "  " + FindingText.describeAcceptance(entry)));
+        report.absentFindings().stream()
+                .filter(absent -> !absent.replay().isEmpty())
+                .forEach(absent -> out.println("  still fails: " + sanitizeText(absent.replay())));
+        // An entry for a problem covers many findings, and gets one line.
+        Set<String> lines = new LinkedHashSet<>();
+        for (Report.Entry entry : report.entries()) {
+            Acceptance acceptance = entry.acceptance();
+            if (acceptance != null) {
+                String id = acceptance.id().startsWith(Problem.ID_PREFIX) ? acceptance.id() : entry.finding().id();
+                lines.add(id + "  " + FindingText.describeAcceptance(entry));
+            }
+        }
         report.unusedAcceptances()
                 .forEach(acceptance -> lines.add(acceptance.id() + "  accepted, but not among the findings"));
         if (!lines.isEmpty()) {

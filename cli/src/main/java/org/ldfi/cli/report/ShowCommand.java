@@ -2,43 +2,95 @@ package org.ldfi.cli.report;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.ResultSummary;
 import org.ldfi.cli.Subcommand;
+import org.ldfi.model.InputException;
 import org.ldfi.report.DiagnosisFile;
+import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnoses;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.diagnosis.DiagnosisTree;
 import org.ldfi.report.format.FindingText;
+import org.ldfi.report.problem.Problem;
+import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.Formats;
+import org.ldfi.report.text.ResultText;
 import org.ldfi.report.trace.Trace;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "show",
-        description = "Explain a finding: its cause, and what differs from a passing run.",
+        description = "List the problems, or explain a problem or a finding.",
         footer = {"", "It never starts an external target."})
 public final class ShowCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "DIR", description = "The campaign's output directory.")
     private Path path;
 
-    @Parameters(index = "1", paramLabel = "FINDING_ID", description = "A finding's id, or a unique prefix of it.")
-    private String findingId;
+    @Parameters(index = "1", arity = "0..1", paramLabel = "ID", description = "The id of a problem or a finding, or a unique prefix of it.")
+    private @Nullable String id;
 
     @Override
     public Integer call() {
         CampaignDirectory directory = CampaignDirectory.open(path);
-        FindingRecord finding = directory.readFinding(findingId);
-        getOut().println(finding.id() + "  " + Formats.sanitizeText(CauseSentence.formatTitle(finding.cause())) + "\n");
-        FindingText.renderLines(finding, readDiagnosis(directory, finding)).forEach(getOut()::println);
-        getOut().println("\nReplay: " + Formats.getProgramName() + " replay " + Formats.quotePath(path) + " "
-                + finding.id());
+        CampaignResult result = directory.readResult();
+        if (id == null) {
+            for (Problem problem : readProblems(directory)) {
+                ResultSummary.printProblem(problem, result, getOut());
+                getOut().println();
+            }
+            getOut().println(ResultText.describeVerdict(result));
+        } else if (id.startsWith(Problem.ID_PREFIX)) {
+            printProblem(selectProblem(readProblems(directory), id), result);
+        } else {
+            printFinding(directory, Comparison.readFinding(directory, id), result);
+        }
         return ExitCode.OK;
+    }
+
+    private List<Problem> readProblems(CampaignDirectory directory) {
+        return ProblemFile.read(directory)
+                .orElseThrow(() -> new InputException(path + ": the reports have no problems yet; '"
+                        + Formats.formatShortCommand("report", path) + "' writes them"))
+                .problems();
+    }
+
+    private Problem selectProblem(List<Problem> problems, String prefix) {
+        List<Problem> matches = problems.stream().filter(problem -> problem.id().startsWith(prefix)).toList();
+        if (matches.size() != 1) {
+            throw new InputException(path + ": " + (matches.isEmpty() ? "unknown" : "ambiguous") + " problem id '" + prefix
+                    + "'; '" + Formats.formatShortCommand("show", path) + "' lists the problems");
+        }
+        return matches.get(0);
+    }
+
+    private void printProblem(Problem problem, CampaignResult result) {
+        ResultSummary.printProblem(problem, result, getOut());
+        getOut().println();
+        result.findings().stream()
+                .filter(finding -> problem.findingIds().contains(finding.id()))
+                .sorted(Comparator.comparingInt(finding -> problem.findingIds().indexOf(finding.id())))
+                .forEach(finding -> getOut().println(finding.id() + "  " + Formats.sanitizeText(CauseSentence.describeCause(finding))));
+        getOut().println("\nExplain one: " + Formats.formatShortCommand("show", path) + " " + problem.findingIds().get(0));
+    }
+
+    private void printFinding(CampaignDirectory directory, FindingRecord finding, CampaignResult result) {
+        getOut().println(finding.id() + "  " + Formats.sanitizeText(CauseSentence.formatTitle(finding.cause())) + "\n");
+        FindingText.renderLines(finding, readDiagnosis(directory, finding), result).forEach(getOut()::println);
+        getOut().println();
+        ProblemFile.read(directory)
+                .flatMap(file -> file.findProblemOf(finding))
+                .ifPresent(problem -> getOut().println("Problem " + problem.id() + ": " + Formats.sanitizeText(problem.change())));
+        getOut().println("Replay: " + Formats.formatShortCommand("replay", path) + " " + finding.id());
     }
 
     /** Prints the diagnosis of a finding if {@code trace}, which a replay has just given, has the finding's evidence. */

@@ -3,7 +3,7 @@ package org.ldfi.report.compare;
 import java.time.LocalDate;
 
 /**
- * A decision that a known finding does not fail the build. It never changes the verdict.
+ * A decision that a known finding, or every finding of a problem, does not fail the build. It never changes the verdict.
  *
  * @param expires the last day, in UTC, on which it applies
  */

@@ -155,7 +155,12 @@ public final class CampaignComparer {
     private Change judgeAbsence(Change earlier, Optional<Rerun> rerun) {
         FindingRecord finding = earlier.finding();
         if (rerun.isPresent() && rerun.get().findingId().equals(finding.id())) {
-            return withStatus(earlier, Status.ONGOING, "It is outside this campaign's scope, and a rerun still fails.");
+            Rerun run = rerun.get();
+            return new Change(
+                    Status.ONGOING,
+                    run.evidenceDigest().isEmpty() ? finding : finding.withFailure(run.reason(), run.evidenceDigest()),
+                    earlier.firstSeenAt(),
+                    "It is outside this campaign's scope, and a rerun still fails.");
         }
         if (failingSetIds.contains(finding.id())) {
             return withStatus(earlier, Status.UNKNOWN, "This campaign predicted it, and ended before confirming it.");

@@ -12,6 +12,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.OptionalKey;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.store.VersionedJson;
 import org.ldfi.report.trace.RunNode;
@@ -54,8 +55,10 @@ public record Comparison(
     /**
      * @param findingId the id of the run's cause; empty if it passed
      * @param allFaultsInjected whether the run reached every fault of {@code experiment}
+     * @param reason that of the run's judgement; empty if a release before 0.3.0 stored the rerun
+     * @param evidenceDigest as {@code reason}
      */
-    public record Rerun(Experiment experiment, String findingId, boolean allFaultsInjected) {
+    public record Rerun(Experiment experiment, String findingId, boolean allFaultsInjected, @OptionalKey String reason, @OptionalKey String evidenceDigest) {
         /** Returns nothing if the target gave no answer, or is not the {@code targetVersion} that the campaign pins. */
         static Optional<Rerun> of(Trace trace, @Nullable String targetVersion) {
             Judgement judgement = trace.judgement();
@@ -67,7 +70,7 @@ public record Comparison(
                     trace.experiment(),
                     judgement.cause() == null ? "" : Finding.computeId(judgement.cause()),
                     root != null
-                            && root.collectFaults().equals(trace.experiment().faults())));
+                            && root.collectFaults().equals(trace.experiment().faults()), judgement.reason(), StoreJson.formatDigest(judgement.evidenceDigest())));
         }
     }
 
@@ -79,6 +82,16 @@ public record Comparison(
                 .map(path -> VersionedJson.readDocument(path, Comparison.class))
                 .filter(comparison ->
                         comparison.experimentCount == directory.readResult().experimentCount());
+    }
+
+    /** Returns the finding of the campaign that {@code id} names, or else the earlier one that failed again on its target. */
+    public static FindingRecord readFinding(CampaignDirectory directory, String id) {
+        return read(directory).stream()
+                .flatMap(comparison -> comparison.getChanges(Status.ONGOING).stream())
+                .map(Change::finding)
+                .filter(finding -> finding.id().equals(id))
+                .findFirst()
+                .orElseGet(() -> directory.readFinding(id));
     }
 
     public void write(CampaignDirectory directory) {

@@ -4,13 +4,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.ldfi.model.RunNotes;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.store.StoreJson;
 import org.ldfi.solver.diagram.DiagramBuilder;
 
-/** Recognizes the findings that a baseline of release 0.1.0 holds under other ids, because it grouped causes coarsely. */
+/** Recognizes the findings that a baseline of an earlier release holds under other ids, because it grouped causes coarsely. */
 final class FormerIds {
     private FormerIds() {}
 
@@ -18,7 +16,7 @@ final class FormerIds {
     static Map<String, String> findFormerIds(CampaignDirectory baseline, CampaignDirectory current) {
         // Only later releases store this digest for real services, and their ids need no translation.
         Set<String> baselineIds = baseline.readResult().findings().stream()
-                .filter(finding -> !finding.evidenceDigest().equals(StoreJson.formatDigest(RunNotes.EVIDENCE_DIGEST)))
+                .filter(finding -> !finding.runsOnRealServices())
                 .map(FindingRecord::id)
                 .collect(Collectors.toSet());
         Map<String, String> candidates = new HashMap<>();

@@ -17,10 +17,6 @@ import org.ldfi.report.trace.CallSite;
 
 /** Puts a finding's cause into words. It needs no trace, so every finding has a sentence. */
 public final class CauseSentence {
-    private static final String RETURNED = "returned ";
-    private static final String COUNT_AT_LEAST = "final count at least ";
-    private static final String COUNT_BELOW = "final count below ";
-
     /** Matches a reason that a failed call does not explain: a non-error response that violates {@code expect}, or a step number. */
     private static final Pattern UNEXPLAINED_REASON =
             Pattern.compile("the response (has status [123]|does not contain)|.* in step [0-9]+ of [0-9]+");
@@ -40,10 +36,11 @@ public final class CauseSentence {
         if (UNEXPLAINED_REASON.matcher(finding.reason()).lookingAt() && !effect.contains(finding.reason())) {
             effect += ", and the request fails (" + finding.reason() + ")";
         }
-        return describeFaults(finding.faults()) + ", " + effect + consequence;
+        return (finding.faults().size() == 0 ? "With no fault injected" : "When " + describeFaults(finding.faults())) + ", " + effect + consequence;
     }
 
-    private static String describeFaults(FaultSet faults) {
+    /** Returns a clause such as {@code drm-standby.2 is down}. */
+    public static String describeFaults(FaultSet faults) {
         List<String> downNames = new ArrayList<>();
         List<String> clauses = new ArrayList<>();
         for (Fault fault : faults.faults()) {
@@ -78,7 +75,7 @@ public final class CauseSentence {
         if (!downNames.isEmpty()) {
             clauses.add(0, WordLists.joinWords(downNames, "and") + (downNames.size() == 1 ? " is down" : " are down"));
         }
-        return clauses.isEmpty() ? "With no fault injected" : "When " + WordLists.joinWords(clauses, "and");
+        return clauses.isEmpty() ? "no fault is injected" : WordLists.joinWords(clauses, "and");
     }
 
     private static String describeEffect(FindingRecord finding) {
@@ -100,20 +97,20 @@ public final class CauseSentence {
             return "call " + cause.subject() + location + " times out while its handler still waits for "
                     + mechanism.substring(FailurePath.WAITED_FOR.length());
         }
-        if (mechanism.startsWith(RETURNED)) {
-            return cause.subject() + location + " returns " + mechanism.substring(RETURNED.length());
+        if (mechanism.startsWith(FailurePath.RETURNED)) {
+            return cause.subject() + location + " returns " + mechanism.substring(FailurePath.RETURNED.length());
         }
-        if (mechanism.startsWith(COUNT_AT_LEAST)) {
-            return "counter " + cause.subject() + " reaches " + mechanism.substring(COUNT_AT_LEAST.length())
+        if (mechanism.startsWith(FailurePath.COUNT_AT_LEAST)) {
+            return "counter " + cause.subject() + " reaches " + mechanism.substring(FailurePath.COUNT_AT_LEAST.length())
                     + ", above its limit";
         }
-        if (mechanism.startsWith(COUNT_BELOW)) {
-            return "counter " + cause.subject() + " stays below " + mechanism.substring(COUNT_BELOW.length());
+        if (mechanism.startsWith(FailurePath.COUNT_BELOW)) {
+            return "counter " + cause.subject() + " stays below " + mechanism.substring(FailurePath.COUNT_BELOW.length());
         }
         return switch (mechanism) {
-            case "no attempt succeeded" -> "every attempt of call " + cause.subject() + location + " fails";
-            case "deadline exceeded" -> cause.subject() + location + " exceeds its deadline";
-            case "counter limit reached" ->
+            case FailurePath.NO_ATTEMPT_SUCCEEDED -> "every attempt of call " + cause.subject() + location + " fails";
+            case FailurePath.DEADLINE_EXCEEDED -> cause.subject() + location + " exceeds its deadline";
+            case FailurePath.LIMIT_REACHED ->
                 "a call" + location + " gives up because the shared counter " + cause.subject() + " is at its limit";
             default ->
                 finding.kind() == Outcome.MISSING_EVIDENCE

@@ -3,11 +3,13 @@ package org.ldfi.report.format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.ldfi.model.Outcome;
 import org.ldfi.report.Report;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.diagnosis.DiagnosisTree;
+import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
@@ -18,11 +20,14 @@ public final class FindingText {
     private FindingText() {}
 
     /** Returns the sentence, the experiment and the diagnosis's tree, without control characters. */
-    public static List<String> renderLines(FindingRecord finding, Diagnosis diagnosis) {
+    public static List<String> renderLines(FindingRecord finding, Diagnosis diagnosis, CampaignResult result) {
         List<String> lines = new ArrayList<>();
         lines.add(CauseSentence.describeCause(finding));
         lines.add("");
         addField(lines, "outcome", describeOutcome(finding));
+        if (finding.kind() == Outcome.MISSING_EVIDENCE) {
+            addField(lines, "", "(a run whose trace or outcome is lost cannot be shown to pass, so it counts as a failure)");
+        }
         List<String> faultIds = finding.faults().size() == 0
                 ? List.of(finding.faults().toString())
                 : finding.faults().getIds();
@@ -34,7 +39,7 @@ public final class FindingText {
         addField(
                 lines,
                 "affects",
-                formatShare(finding) + " of the sampled requests; this one has "
+                ResultText.describeBound(result) + formatShare(finding.requestShare()) + " of the sampled requests; this one has " + ResultText.describeBound(result)
                         + Formats.formatCount(finding.faultSetCount(), "minimal set"));
         lines.add("");
         lines.addAll(DiagnosisTree.renderLines(diagnosis));
@@ -46,8 +51,8 @@ public final class FindingText {
     }
 
     /** Returns the share of affected requests, which never rounds to 0% or to 100%. */
-    static String formatShare(FindingRecord finding) {
-        double percentage = 100 * finding.requestShare();
+    static String formatShare(double share) {
+        double percentage = 100 * share;
         if (percentage < 1 || (percentage > 99 && percentage < 100)) {
             return percentage < 1 ? "under 1%" : "over 99%";
         }

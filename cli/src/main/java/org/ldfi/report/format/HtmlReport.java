@@ -11,11 +11,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import org.ldfi.report.Report;
-import org.ldfi.report.diagnosis.CauseSentence;
+import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultFacts;
+import org.ldfi.report.text.ResultText;
 import org.ldfi.report.text.ResultWarnings;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,6 +34,8 @@ public final class HtmlReport {
             "lineage.js",
             "timeline.js",
             "findings.js",
+            "problems.js",
+            "terms.js",
             "hardening.js",
             "services.js",
             "progress.js",
@@ -66,15 +69,15 @@ public final class HtmlReport {
                     // JavaScript numbers do not hold every seed.
                     .put("seed", Long.toString(entry.finding().seed()))
                     .put("outcome_text", FindingText.describeOutcome(entry.finding()))
-                    .put("share_text", FindingText.formatShare(entry.finding()))
+                    .put("share_text", FindingText.formatShare(entry.finding().requestShare()))
                     .put("acceptance_text", FindingText.describeAcceptance(entry));
         }
-        data.putArray("absent_changes")
-                .addAll(report.getAbsentChanges().stream()
-                        .map(change -> StoreJson.MAPPER
-                                .<ObjectNode>valueToTree(change)
-                                .put("sentence", CauseSentence.describeCause(change.finding())))
-                        .toList());
+        for (int index = 0; index < report.problems().size(); index++) {
+            ((ObjectNode) data.get("problems").get(index))
+                    .put("share_text", FindingText.formatShare(report.problems().get(index).requestShare()));
+        }
+        data.put("bound_text", ResultText.describeBound(result));
+        data.put("top_problem_count", Problem.TOP_COUNT);
         return data;
     }
 

@@ -72,10 +72,10 @@ public final class JUnitReport {
         lines.addAll(ResultWarnings.listWarnings(result));
         ResultFacts.listFacts(result).forEach(fact -> lines.add(fact.label() + ": " + String.join("; ", fact.lines())));
         addElement(search, "system-out").setTextContent(toXmlText(String.join("\n", lines)));
-        report.entries().forEach(entry -> addFinding(suite, entry));
+        report.entries().forEach(entry -> addFinding(suite, entry, result));
     }
 
-    private static void addFinding(Element suite, Report.Entry entry) {
+    private static void addFinding(Element suite, Report.Entry entry, CampaignResult result) {
         FindingRecord finding = entry.finding();
         String name = finding.id() + " " + entry.title();
         // The search's test case has all of the time, so that the cases add up to the suite.
@@ -84,7 +84,7 @@ public final class JUnitReport {
         Element outcome = entry.accepted()
                 ? addElement(testCase, "skipped", "message", acceptance)
                 : addElement(testCase, "failure", "type", finding.kind().getLabel(), "message", entry.sentence());
-        String details = String.join("\n", FindingText.renderLines(finding, entry.diagnosis()));
+        String details = String.join("\n", FindingText.renderLines(finding, entry.diagnosis(), result));
         outcome.setTextContent(toXmlText((details + "\n\n" + entry.replay() + "\n" + acceptance).strip()));
     }
 

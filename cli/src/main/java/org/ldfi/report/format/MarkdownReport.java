@@ -10,6 +10,7 @@ import org.apache.commons.lang3.StringUtils;
 import org.ldfi.report.Report;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.diagnosis.CauseSentence;
+import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
@@ -22,7 +23,6 @@ public final class MarkdownReport {
     public static final String FILE_NAME = "summary.md";
 
     private static final int MAX_ROW_COUNT = 50;
-    private static final int MAX_DETAILED_COUNT = 10;
     /** Markup within a line, and the triggers of mentions and automatic links. No escaped text starts a line. */
     private static final Pattern MARKUP = Pattern.compile("[\\\\`*_\\[\\]<>&|~$@#!]|:(?=//)|(?<=www)\\.");
 
@@ -33,12 +33,13 @@ public final class MarkdownReport {
     public static void write(Report report, OutputStream output) throws IOException {
         MarkdownReport markdown = new MarkdownReport();
         markdown.addVerdict(report);
+        markdown.addProblems(report.problems());
         markdown.addFindings(report.entries());
-        markdown.addAbsentFindings(report.getAbsentChanges());
-        report.entries().stream()
-                .filter(entry -> !entry.accepted())
-                .limit(MAX_DETAILED_COUNT)
-                .forEach(markdown::addDetails);
+        markdown.addAbsentFindings(report.absentFindings());
+        report.problems().stream()
+                .filter(problem -> !problem.accepted())
+                .limit(Problem.TOP_COUNT)
+                .forEach(problem -> markdown.addDetails(report.getFirstEntry(problem), report.result()));
         output.write((String.join("\n", markdown.lines) + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
@@ -56,6 +57,21 @@ public final class MarkdownReport {
         }
     }
 
+    private void addProblems(List<Problem> problems) {
+        addTable(
+                List.of("problem", "what goes wrong", "change", "faults", "requests", "findings"),
+                problems.stream()
+                        .map(problem -> List.of(
+                                problem.id() + (problem.accepted() ? " (accepted)" : ""),
+                                (problem.brokenInvariant() ? "Broken invariant. " : "") + problem.title() + ".",
+                                problem.change(),
+                                Integer.toString(problem.faultCount()),
+                                FindingText.formatShare(problem.requestShare()),
+                                Integer.toString(problem.findingIds().size())))
+                        .toList(),
+                Problem.TOP_COUNT);
+    }
+
     private void addFindings(List<Report.Entry> entries) {
         List<List<String>> rows = new ArrayList<>();
         for (Report.Entry entry : entries) {
@@ -66,29 +82,30 @@ public final class MarkdownReport {
                     entry.finding().id(),
                     acceptance.isEmpty() ? status : status + ", " + acceptance,
                     Integer.toString(entry.finding().faults().size()),
-                    FindingText.formatShare(entry.finding()),
+                    FindingText.formatShare(entry.finding().requestShare()),
                     entry.sentence()));
         }
-        addTable(List.of("finding", "status", "faults", "requests", "cause"), rows);
+        addTable(List.of("finding", "status", "faults", "requests", "cause"), rows, MAX_ROW_COUNT);
     }
 
-    private void addAbsentFindings(List<Comparison.Change> changes) {
+    private void addAbsentFindings(List<Report.AbsentFinding> absentFindings) {
         addTable(
                 List.of("earlier finding", "status", "cause", "evidence"),
-                changes.stream()
-                        .map(change -> List.of(
-                                change.finding().id(),
-                                StoreJson.toLabel(change.status()),
-                                CauseSentence.formatTitle(change.finding().cause()),
-                                change.explanation()))
-                        .toList());
+                absentFindings.stream()
+                        .map(absent -> List.of(
+                                absent.change().finding().id(),
+                                StoreJson.toLabel(absent.change().status()),
+                                CauseSentence.formatTitle(absent.change().finding().cause()),
+                                absent.change().explanation() + (absent.replay().isEmpty() ? "" : " Replay: " + absent.replay())))
+                        .toList(),
+                MAX_ROW_COUNT);
     }
 
-    private void addDetails(Report.Entry entry) {
+    private void addDetails(Report.Entry entry, CampaignResult result) {
         FindingRecord finding = entry.finding();
         lines.addAll(List.of("", "## " + escapeText(finding.id() + " " + entry.title()), ""));
         // No text can end an indented code block, unlike a fenced one.
-        FindingText.renderLines(finding, entry.diagnosis()).forEach(line -> lines.add(("    " + line).stripTrailing()));
+        FindingText.renderLines(finding, entry.diagnosis(), result).forEach(line -> lines.add(("    " + line).stripTrailing()));
         lines.addAll(List.of("", "    " + Formats.sanitizeText(entry.replay())));
     }
 
@@ -96,16 +113,16 @@ public final class MarkdownReport {
         lines.add("- **" + label + ":** " + escapeText(text));
     }
 
-    private void addTable(List<String> header, List<List<String>> rows) {
+    private void addTable(List<String> header, List<List<String>> rows, int maxRowCount) {
         if (rows.isEmpty()) {
             return;
         }
         lines.add("");
         addRow(header);
         lines.add("|" + " --- |".repeat(header.size()));
-        rows.stream().limit(MAX_ROW_COUNT).forEach(this::addRow);
-        if (rows.size() > MAX_ROW_COUNT) {
-            lines.addAll(List.of("", "report.html lists " + (rows.size() - MAX_ROW_COUNT) + " more."));
+        rows.stream().limit(maxRowCount).forEach(this::addRow);
+        if (rows.size() > maxRowCount) {
+            lines.addAll(List.of("", "report.html lists " + (rows.size() - maxRowCount) + " more."));
         }
     }
 

@@ -105,6 +105,11 @@ public final class ServiceMapBuilder {
         countsElsewhere.keySet().forEach(key -> tally.removedFindingIds.remove(key.findingId()));
     }
 
+    /** Records a service that got a fault, although no trace may show a call to it. */
+    public void addService(String service) {
+        getTally(service).isInScope = true;
+    }
+
     /** Records that the cause of a finding lies in the code of {@code service}. */
     public void addOrigin(String service, String findingId) {
         getTally(service).originFindingIds.add(findingId);

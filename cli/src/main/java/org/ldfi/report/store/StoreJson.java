@@ -10,6 +10,7 @@ import java.util.Map;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
+import org.ldfi.model.RunNotes;
 import org.ldfi.solver.SearchOptions;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteFeature;
@@ -35,6 +36,9 @@ public final class StoreJson {
             .addMixIn(Request.class, RequestMixIn.class)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
             .build();
+
+    /** The evidence digest of every run of real services, as the files hold it. */
+    public static final String REAL_SERVICES_DIGEST = formatDigest(RunNotes.EVIDENCE_DIGEST);
 
     private StoreJson() {}
 

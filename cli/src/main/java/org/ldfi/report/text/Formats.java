@@ -49,6 +49,11 @@ public final class Formats {
         return quoteWord(System.getProperty("ldfi.program", "ldfi"));
     }
 
+    /** Returns the start of a command on {@code directory}, for the shell in which this process was started. */
+    public static String formatShortCommand(String subcommand, Path directory) {
+        return getProgramName() + " " + subcommand + " " + quotePath(directory);
+    }
+
     /** Returns a command that replays a finding from any working directory, whether or not ldfi is on the path. */
     public static String formatReplayCommand(Path directory, String findingId) {
         return quoteWord(System.getProperty("ldfi.launcher", "ldfi")) + " replay "

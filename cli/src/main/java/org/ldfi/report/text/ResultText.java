@@ -3,6 +3,7 @@ package org.ldfi.report.text;
 import static org.ldfi.report.text.Formats.formatCount;
 
 import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.StopReason;
 import org.ldfi.report.store.StoreJson;
 
 /** The wording of a campaign's verdict and of a failure's reason, which the terminal and every report share. */
@@ -20,6 +21,11 @@ public final class ResultText {
                 "INCOMPLETE (" + StoreJson.toLabel(result.stopReason()) + "): no verdict for up to " + maxFaults
                         + (result.findings().isEmpty() ? "" : "; " + findings + " so far");
         };
+    }
+
+    /** Returns the words before a count of requests or sets, which only a complete search knows exactly. */
+    public static String describeBound(CampaignResult result) {
+        return result.stopReason() == StopReason.COMPLETE ? "" : "at least ";
     }
 
     /** Rewords the terms of the evidence format in a stored reason, which cannot change because replay compares it. */

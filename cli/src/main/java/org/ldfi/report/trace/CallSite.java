@@ -16,6 +16,11 @@ public record CallSite(String path, String callerInstance, String instance) {
         return fault.getLocation();
     }
 
+    /** Returns the last segment of the path, without its attempt number. */
+    public String toCallName() {
+        return SpanNames.getCallName(path.substring(path.lastIndexOf('/') + 1));
+    }
+
     public String toService() {
         return SpanNames.getServiceName(instance);
     }

@@ -17,16 +17,17 @@ import org.ldfi.model.TargetException;
  *
  * @param concurrency how many traces may be fetched at once
  * @param isEmulated whether a run takes milliseconds and has no side effects, so that a report may run what it likes
+ * @param modelCalls gives every call of the target if its model is known, and otherwise none
  */
-public record TraceSource(Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated) {
+public record TraceSource(Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated, Supplier<List<CallSite>> modelCalls) {
     /** Returns a source that runs each experiment in a fresh target. */
     public static TraceSource ofTargets(Supplier<Target> opener, int concurrency, boolean isEmulated) {
-        return new TraceSource(experiment -> runExperiment(opener, experiment), concurrency, isEmulated);
+        return new TraceSource(experiment -> runExperiment(opener, experiment), concurrency, isEmulated, List::of);
     }
 
     /** Returns a source that runs nothing. {@code problem} is a clause that says why. */
     public static TraceSource ofUnavailableTarget(String problem) {
-        return new TraceSource(experiment -> Trace.ofProblem(experiment, problem), 1, false);
+        return new TraceSource(experiment -> Trace.ofProblem(experiment, problem), 1, false, List::of);
     }
 
     /** Returns a source that consults {@code recorder} first. */
@@ -36,7 +37,11 @@ public record TraceSource(Function<Experiment, Trace> fetcher, int concurrency, 
                         .map(evidence -> Trace.of(experiment, evidence))
                         .orElseGet(() -> fetcher.apply(experiment)),
                 concurrency,
-                isEmulated);
+                isEmulated, modelCalls);
+    }
+
+    public TraceSource withModelCalls(Supplier<List<CallSite>> newModelCalls) {
+        return new TraceSource(fetcher, concurrency, isEmulated, newModelCalls);
     }
 
     /** Fetches the traces in parallel and reduces each at once, so that few are in memory. Results keep their order. */

@@ -27,7 +27,7 @@ function createSvgElement(tag, attributes, ...children) {
 
 function createSection(id, title, description, ...children) {
   return createElement('section', {id},
-    createElement('header', {}, createElement('h2', {}, title), createElement('p.muted', {}, description)),
+    createElement('header', {}, createElement('h2', {tabindex: -1}, title), createElement('p.muted', {}, description)),
     children);
 }
 

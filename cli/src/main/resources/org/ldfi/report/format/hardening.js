@@ -1,26 +1,26 @@
-// The table that ranks services by how much work on them would help.
+// The table that ranks services by the findings that one change to them removes.
 /* global createElement, createFindingLinks, formatCount, formatNumber, getTileClasses */
 /* exported renderHardening */
 
-/** The rows shown at first, unless more services tolerate no fault. */
 const INITIAL_ROW_COUNT = 10;
 const HARDENING_HEADERS = ['Where to harden', 'Tolerates', 'Fixing its code removes', 'Never failing removes', 'Failing sets with it'];
 
 function countRemovedFindings(service) {
-  return new Set([...service.origin_finding_ids, ...service.removed_finding_ids]).size;
+  return Math.max(service.origin_finding_ids.length, service.removed_finding_ids.length);
 }
 
-function isSinglePointOfFailure(service) {
-  return service.smallest_set_size === 1;
+function renderRemovedFindings(ids, entries) {
+  return ids.length > 0 && createElement('details', {},
+    createElement('summary', {}, formatCount(ids.length, 'finding')),
+    createFindingLinks(ids, entries, entry => entry.title));
 }
 
 function renderHardeningRow(service, {entries, service_map: map}) {
-  const createLinks = ids => createFindingLinks(ids, entries, entry => entry.title);
   const cells = [
     createElement(`a.${getTileClasses(service)}`, {href: `#service-${encodeURIComponent(service.name)}`}, service.name),
     service.tolerance.text,
-    createLinks(service.origin_finding_ids),
-    createLinks(service.removed_finding_ids),
+    renderRemovedFindings(service.origin_finding_ids, entries),
+    renderRemovedFindings(service.removed_finding_ids, entries),
     [
       createElement('span.meter', {}, createElement('i', {style: `width: ${100 * service.failing_set_count / map.failing_set_count}%`})),
       formatNumber(service.failing_set_count),
@@ -33,14 +33,13 @@ function renderHardeningRow(service, {entries, service_map: map}) {
 function renderHardening(services, report, navigationState) {
   const ranked = services
     .filter(service => countRemovedFindings(service) > 0 || service.failing_set_count > 0)
-    .sort((left, right) => isSinglePointOfFailure(right) - isSinglePointOfFailure(left)
-      || countRemovedFindings(right) - countRemovedFindings(left)
+    .sort((left, right) => countRemovedFindings(right) - countRemovedFindings(left)
+      || left.tolerance.rank - right.tolerance.rank
       || right.failing_set_count - left.failing_set_count);
   if (ranked.length === 0) {
     return null;
   }
   const rows = ranked.map(service => renderHardeningRow(service, report));
-  const initialRowCount = Math.max(INITIAL_ROW_COUNT, ranked.filter(isSinglePointOfFailure).length);
   let isExpanded = false;
   const toggle = createElement('button.action', {
     type: 'button',
@@ -51,8 +50,8 @@ function renderHardening(services, report, navigationState) {
   });
   const setExpanded = value => {
     isExpanded = value;
-    rows.forEach((row, index) => row.toggleAttribute('hidden', !isExpanded && index >= initialRowCount));
-    toggle.textContent = isExpanded ? `Show the first ${initialRowCount}` : `Show all ${formatCount(rows.length, 'service')}`;
+    rows.forEach((row, index) => row.toggleAttribute('hidden', !isExpanded && index >= INITIAL_ROW_COUNT));
+    toggle.textContent = isExpanded ? `Show the first ${INITIAL_ROW_COUNT}` : `Show all ${formatCount(rows.length, 'service')}`;
   };
   setExpanded(false);
   navigationState.addView('hardening', {getState: () => isExpanded, restoreState: setExpanded, revealAnchor: () => false});
@@ -60,5 +59,5 @@ function renderHardening(services, report, navigationState) {
     createElement('table', {},
       createElement('thead', {}, createElement('tr', {}, HARDENING_HEADERS.map(header => createElement('th', {}, header)))),
       createElement('tbody', {}, rows)),
-    rows.length > initialRowCount && createElement('footer', {}, toggle));
+    rows.length > INITIAL_ROW_COUNT && createElement('footer', {}, toggle));
 }

@@ -1,4 +1,4 @@
-// Keeps the address and the browser's history in step with the page. The address names one finding, service or section,
+// Keeps the address and the browser's history in step with the page. The address names one problem, finding, service or section,
 // so that it can be shared. Each history entry also holds the open findings, the selected service and the scroll position.
 /* exported NavigationState */
 
@@ -61,7 +61,9 @@ class NavigationState {
 
   revealAnchor(anchor) {
     if (anchor !== '' && ![...this.viewsByName.values()].some(view => view.revealAnchor(anchor))) {
-      document.getElementById(anchor)?.scrollIntoView();
+      const section = document.getElementById(anchor);
+      section?.scrollIntoView();
+      section?.querySelector('h2')?.focus({preventScroll: true});
     }
     this.saveState();
   }

@@ -1,31 +1,22 @@
 // The verdict with its scope, and the assembly of the page.
-/* global FindingListView, NavigationState, createElement, createFieldList, createSection, formatNumber, renderProgress, renderServices */
-
-const GLOSSARY = [
-  ['Fault', 'One injected failure. A crash takes an instance down; drop-request and drop-response lose one message of a call.'],
-  ['crash-during, error', 'The called instance does its work and crashes before it responds; or the call gets status 503 and does not reach it.'],
-  ['call@2', 'The second attempt of a call. A slash separates a call from one that is made within it.'],
-  ['Minimal failing set', 'Faults that together make a request fail, while any smaller part of them does not.'],
-  ['Finding', 'One cause of failure, with all the minimal failing sets that trigger it.'],
-  ['Experiment', 'One run of one request under one set of faults.'],
-  ['Round', 'A step of the search whose experiments needed the results of the step before.'],
-  ['Seed', 'A number that fixes the choices of the system under test, such as the replica that gets a call.'],
-  ['Complete up to n', 'No minimal failing set of n faults or fewer is missing, for the listed requests, seeds and fault kinds.'],
-];
+/* global NavigationState, ProblemListView, createElement, createFieldList, createSection, formatCount, formatNumber, renderProgress,
+   renderServices, renderTerms */
 
 function renderStatistic(value, label, tone) {
   return createElement(`div.statistic.${tone}`, {}, createElement('b', {}, formatNumber(value)), createElement('span', {}, label));
 }
 
-function renderStatistics({comparison, entries, result}) {
-  const countChanges = status => comparison.changes.filter(change => change.status === status).length;
-  const acceptedCount = entries.filter(entry => entry.accepted).length;
+function renderStatistics({comparison, entries, problems, result}) {
+  // An accepted finding is counted as that, and not also by its status.
+  const acceptedIds = new Set(entries.filter(entry => entry.accepted).map(({finding}) => finding.id));
+  const countChanges = status => comparison.changes.filter(change => change.status === status && !acceptedIds.has(change.finding.id)).length;
   const statuses = comparison === null ? {} : {new: 'bad', ongoing: 'bad', unknown: 'impaired', resolved: 'good'};
   return createElement('div.statistics', {},
+    problems.length > 0 && renderStatistic(problems.length, problems.length === 1 ? 'problem' : 'problems', ''),
     Object.entries(statuses)
       .filter(([status]) => status !== 'unknown' || countChanges(status) > 0)
       .map(([status, tone]) => renderStatistic(countChanges(status), status, countChanges(status) > 0 ? tone : '')),
-    acceptedCount > 0 && renderStatistic(acceptedCount, 'accepted', ''),
+    acceptedIds.size > 0 && renderStatistic(acceptedIds.size, 'accepted', ''),
     renderStatistic(result.experiment_count, result.experiment_count === 1 ? 'experiment' : 'experiments', ''));
 }
 
@@ -49,20 +40,43 @@ function getVerdictTone({result, still_failing_count: stillFailingCount}) {
   return result.verdict === 'no-bug' ? 'good' : 'impaired';
 }
 
+function renderWarning(text) {
+  return createElement('p.callout', {}, text);
+}
+
+function listWarnings({warnings, unused_acceptances: unusedAcceptances}) {
+  return [...warnings, ...unusedAcceptances.map(({id, owner}) => `Accepted finding ${id} (owner ${owner}) is not among the findings.`)];
+}
+
+/** With problems, only the reason for an incomplete verdict precedes them, so that the first screen shows them. */
+function countLeadingWarnings({problems, result}) {
+  if (problems.length === 0) {
+    return Infinity;
+  }
+  return result.stop_reason === 'complete' ? 0 : 1;
+}
+
 function renderVerdict(report) {
   const separatorIndex = report.verdict_text.indexOf(':');
-  const callouts = [
-    ...report.warnings,
-    ...report.unused_acceptances.map(({id, owner}) => `Accepted finding ${id} (owner ${owner}) is not among the findings.`),
-  ];
+  const warnings = listWarnings(report);
+  const leadingCount = countLeadingWarnings(report);
   return createElement(`section.card.verdict.${getVerdictTone(report)}`, {id: 'verdict'},
     createElement('div.verdict-head', {},
       createElement('h1', {},
         createElement('span.verdict-name', {}, report.verdict_text.slice(0, separatorIndex)),
         report.verdict_text.slice(separatorIndex + 1)),
+      warnings.length > leadingCount
+        && createElement('a.badge.impaired', {href: '#scope'}, formatCount(warnings.length - leadingCount, 'warning')),
       renderStatistics(report)),
-    callouts.map(text => createElement('p.callout', {}, text)),
-    createFieldList(describeScope(report)));
+    warnings.slice(0, leadingCount).map(renderWarning),
+    report.problems.length === 0 && createElement('div.scope', {}, createFieldList(describeScope(report))));
+}
+
+function renderScope(report) {
+  return report.problems.length > 0 && createSection('scope', 'Scope', 'What the verdict holds for.',
+    createElement('div.card.scope', {},
+      listWarnings(report).slice(countLeadingWarnings(report)).map(renderWarning),
+      createFieldList(describeScope(report))));
 }
 
 function renderLearnedModels({learned_models: models}) {
@@ -72,21 +86,20 @@ function renderLearnedModels({learned_models: models}) {
     createElement('div.card.glossary', {}, services.map(([service, lines]) =>
       createElement('details', {},
         createElement('summary', {}, service),
-        lines.map(line => createElement(line.startsWith(' ') ? 'p.muted' : 'p', {}, line))))));
+        lines.map(line => createElement('p', {style: `padding-left: ${8 * (line.length - line.trimStart().length)}px`}, line))))));
 }
 
 function renderPage(report) {
   const {result} = report;
   const navigationState = new NavigationState();
-  const findings = new FindingListView(report, navigationState);
+  const problems = new ProblemListView(report, navigationState);
   const sections = [
-    ...findings.renderSections(),
+    ...problems.renderSections(),
+    renderScope(report),
     renderServices(report, navigationState),
     renderLearnedModels(report),
     renderProgress(report),
-    createElement('section', {id: 'terms'},
-      createElement('header', {}, createElement('h2', {}, 'Terms')),
-      createElement('div.card.glossary', {}, createFieldList(GLOSSARY))),
+    renderTerms(report),
   ].filter(Boolean);
   document.title = `${report.verdict_text} · ldfi`;
   document.body.append(

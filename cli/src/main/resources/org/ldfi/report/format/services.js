@@ -57,7 +57,7 @@ class ServiceMapView {
       .sort(([left], [right]) => left - right);
     this.map = createElement('div.service-map', {keydown: event => this.moveFocus(event)}, this.edges, layers.map(([, members]) =>
       createElement('div.layer', {},
-        createElement('span.muted', {}, members[0].depth === null ? 'untraced' : `depth ${members[0].depth}`),
+        createElement('span.muted', {}, members[0].depth === null ? 'other' : `depth ${members[0].depth}`),
         createElement('div', {}, members.map(service => this.tilesByName.get(service.name))))));
     // The map is one tab stop, and the arrow keys move within it.
     this.tiles = [...this.map.querySelectorAll('button')];

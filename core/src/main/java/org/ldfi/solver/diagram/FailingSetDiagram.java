@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -129,31 +128,6 @@ public final class FailingSetDiagram {
      */
     public void visitSmallestSets(int limit, Consumer<FailingSet> consumer) {
         new Traversal(fault -> true, limit, consumer).visitChain(root);
-    }
-
-    /** Returns some set that has {@code fault}, or nothing if it is not among {@link #getFaults}. */
-    public Optional<FailingSet> findSetWith(Fault fault) {
-        int faultIndex = faults.indexOf(fault);
-        int node = 0;
-        while (node < nodes.getNodeCount() && nodes.getFaultIndex(node) != faultIndex) {
-            node++;
-        }
-        if (node == nodes.getNodeCount()) {
-            return Optional.empty();
-        }
-        List<Fault> members = new ArrayList<>();
-        int leaf = node;
-        for (; !NodeTable.isLeaf(leaf); leaf = nodes.getHigh(leaf)) {
-            members.add(faults.get(nodes.getFaultIndex(leaf)));
-        }
-        // Parents follow their children, and the root reaches every node, so one pass leads up to it.
-        for (int parent = node + 1; parent < nodes.getNodeCount(); parent++) {
-            if (nodes.getHigh(parent) == node) {
-                members.add(faults.get(nodes.getFaultIndex(parent)));
-            }
-            node = nodes.getHigh(parent) == node || nodes.getLow(parent) == node ? parent : node;
-        }
-        return Optional.of(nodes.getLabels(leaf).get(0).toFailingSet(new FaultSet(members)));
     }
 
     /** Returns the sets that are subsets of {@code superset}, in the order of their printed lines. */

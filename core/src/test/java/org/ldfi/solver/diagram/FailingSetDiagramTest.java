@@ -153,12 +153,6 @@ class FailingSetDiagramTest {
                                     .sorted(Comparator.comparing(FailingSet::faults))
                                     .limit(2)
                                     .toList()));
-            List<FailingSet> setsWithFault =
-                    sets.stream().filter(set -> set.faults().contains(fault)).toList();
-            assertThat(diagram.findSetWith(fault)
-                            .filter(setsWithFault::contains)
-                            .isEmpty())
-                    .isEqualTo(setsWithFault.isEmpty());
         });
     }
 

@@ -1,0 +1,65 @@
+package org.ldfi.cli.report;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.ldfi.mesh.Action;
+import org.ldfi.mesh.Condition;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.Step;
+import org.ldfi.model.Request;
+import org.ldfi.model.SpanKind;
+import org.ldfi.report.trace.CallSite;
+import org.ldfi.targets.TargetSpec;
+
+/** Lists the calls of a mesh from its steps, so that the reports also know those which only faults reach. */
+final class MeshCalls {
+    private final List<Request> requests;
+    private final Map<String, List<Step>> stepsByEndpoint = new HashMap<>();
+    private final Map<Condition.AttributeIn, Boolean> matchesByCondition = new HashMap<>();
+    private final List<CallSite> calls = new ArrayList<>();
+
+    private MeshCalls(List<Request> requests) {
+        this.requests = requests;
+    }
+
+    /** Returns the first attempt of each call path, without the steps whose condition no request meets; nothing if the target is not a mesh. */
+    static List<CallSite> listCalls(TargetSpec spec, List<Request> requests) {
+        if (spec instanceof TargetSpec.PlainMesh plain) {
+            return listCalls(plain.mesh(), requests);
+        }
+        if (!(spec instanceof TargetSpec.MeshText text)) {
+            return List.of();
+        }
+        Mesh mesh = text.parseMesh();
+        MeshCalls lister = new MeshCalls(requests);
+        for (Mesh.Service service : mesh.services()) {
+            service.endpoints().forEach(endpoint -> lister.stepsByEndpoint.put(service.name() + "." + endpoint.name(), endpoint.steps()));
+        }
+        lister.addCalls(mesh.entry(), "", "");
+        mesh.telemetry().getSteps().forEach(step -> lister.addCalls(step, "", ""));
+        return lister.calls;
+    }
+
+    private void addCalls(Step step, String pathPrefix, String callerInstance) {
+        if (step.when() instanceof Condition.AttributeIn condition && !matchesByCondition.computeIfAbsent(condition, this::matchesAnyRequest)) {
+            return;
+        }
+        if (step.action() instanceof Action.Call call) {
+            CallSite site = new CallSite(pathPrefix + step.name() + "@1", callerInstance, call.service() + ".0");
+            calls.add(site);
+            stepsByEndpoint.getOrDefault(call.getTarget(), List.of()).forEach(inner -> addCalls(inner, site.path() + "/", site.instance()));
+        } else if (step.action() instanceof Action.Parallel parallel) {
+            parallel.branches().forEach(branch -> addCalls(branch, pathPrefix, callerInstance));
+        }
+        Step fallback = step.fallback();
+        if (fallback != null) {
+            addCalls(fallback, pathPrefix, callerInstance);
+        }
+    }
+
+    private boolean matchesAnyRequest(Condition.AttributeIn condition) {
+        return requests.stream().anyMatch(new SpanKind.AttributeTest(condition.attribute(), condition.values())::matches);
+    }
+}

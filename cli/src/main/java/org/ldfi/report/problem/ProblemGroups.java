@@ -1,0 +1,134 @@
+package org.ldfi.report.problem;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.Cause;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.trace.CallSite;
+import org.ldfi.solver.diagram.FailingSetDiagram;
+
+/** Assigns each finding of a campaign to its problem. journal/problems.md has the alternatives. */
+public final class ProblemGroups {
+    private record Call(String service, String name) {}
+
+    private final Map<String, ProblemKey> ownKeysByFindingId = new HashMap<>();
+    /** For a service whose problem the change in its only caller removes too, that caller. */
+    private final Map<String, String> coveringCallersByService = new HashMap<>();
+
+    /** @param calls every call that the target can make, or none if some are unknown */
+    public ProblemGroups(List<FindingRecord> findings, List<CallSite> calls) {
+        Map<String, Set<String>> callNamesByService = new HashMap<>();
+        Set<Call> failedCalls = new HashSet<>();
+        for (FindingRecord finding : findings) {
+            Cause cause = finding.cause();
+            ProblemKey key = ProblemKey.of(cause);
+            ownKeysByFindingId.put(finding.id(), key);
+            if (key.kind() == ProblemKind.UNHANDLED_CALLS) {
+                callNamesByService.computeIfAbsent(cause.service(), absent -> new HashSet<>()).add(cause.subject());
+                if (!ProblemText.isLateAnswer(finding)) {
+                    failedCalls.add(new Call(cause.service(), cause.subject()));
+                }
+            }
+        }
+        Map<String, Set<String>> callersByService = new HashMap<>();
+        for (CallSite site : calls) {
+            Call call = new Call(SpanNames.getServiceName(site.callerInstance()), site.toCallName());
+            if (failedCalls.contains(call)) {
+                callersByService.computeIfAbsent(site.toService(), absent -> new HashSet<>()).add(call.service());
+            }
+        }
+        // A service with one required call only passes its failure on. If one service requires it, and needs a fallback
+        // for it anyway, that is the only change. The client has no answer to fall back to.
+        callersByService.forEach((service, callers) -> {
+            String caller = callers.iterator().next();
+            if (callNamesByService.getOrDefault(service, Set.of()).size() == 1
+                    && callers.size() == 1
+                    && !caller.isEmpty()
+                    && !findCoveringService(caller).equals(service)) {
+                coveringCallersByService.put(service, caller);
+            }
+        });
+    }
+
+    /** Returns the ids of the problems whose acceptance covers {@code finding}: its problem's, and that of its own place. */
+    public List<String> listProblemIds(FindingRecord finding) {
+        return Stream.of(getKey(finding), getOwnKey(finding)).map(ProblemKey::computeId).distinct().toList();
+    }
+
+    /** Returns {@code findings} with the first of each problem moved to the front, broken invariants before the others. */
+    public List<FindingRecord> sortByProblem(List<FindingRecord> findings) {
+        List<FindingRecord> firstFindings = groupFindings(findings).values().stream()
+                .map(members -> members.get(0))
+                .sorted(Comparator.comparing(finding -> !getKey(finding).kind().isBrokenInvariant()))
+                .toList();
+        return Stream.concat(firstFindings.stream(), findings.stream()).distinct().toList();
+    }
+
+    /**
+     * Returns the problems by rank.
+     *
+     * @param findings the most important first
+     * @param countingServices gives the services that a finding's diagnosis shows adding to its counter
+     */
+    public List<Problem> rankProblems(
+            List<FindingRecord> findings,
+            FailingSetDiagram sets,
+            int requestCount,
+            Predicate<FindingRecord> isAccepted,
+            Function<FindingRecord, Set<String>> countingServices) {
+        Map<String, BitSet> requestsByFindingId = new HashMap<>();
+        sets.countSets((label, size, count) -> requestsByFindingId.computeIfAbsent(label.findingId(), absent -> new BitSet()).or(label.requests()));
+        List<Problem> problems = new ArrayList<>();
+        groupFindings(findings).forEach((key, members) -> {
+            BitSet requests = new BitSet();
+            members.forEach(finding -> requests.or(requestsByFindingId.getOrDefault(finding.id(), new BitSet())));
+            // A finding whose sets were withdrawn or not exported still has its own count.
+            int affectedCount = members.stream().mapToInt(FindingRecord::affectedRequestCount).reduce(requests.cardinality(), Math::max);
+            ProblemText text = new ProblemText(key, members, countingServices.apply(members.get(0)));
+            problems.add(new Problem(
+                    key.computeId(),
+                    key.kind(),
+                    key.kind().isBrokenInvariant(),
+                    text.formatTitle(),
+                    text.describeChange(),
+                    members.stream().map(FindingRecord::id).toList(),
+                    members.stream().mapToInt(finding -> finding.faults().size()).min().orElseThrow(),
+                    affectedCount,
+                    (double) affectedCount / requestCount,
+                    members.stream().allMatch(isAccepted)));
+        });
+        problems.sort(Problem.RANK_ORDER);
+        return problems;
+    }
+
+    private Map<ProblemKey, List<FindingRecord>> groupFindings(List<FindingRecord> findings) {
+        return findings.stream().collect(Collectors.groupingBy(this::getKey, LinkedHashMap::new, Collectors.toList()));
+    }
+
+    private ProblemKey getOwnKey(FindingRecord finding) {
+        return Objects.requireNonNull(ownKeysByFindingId.get(finding.id()));
+    }
+
+    private ProblemKey getKey(FindingRecord finding) {
+        ProblemKey key = getOwnKey(finding);
+        return key.kind() == ProblemKind.UNHANDLED_CALLS ? ProblemKey.ofCalls(findCoveringService(key.service())) : key;
+    }
+
+    private String findCoveringService(String service) {
+        String caller = coveringCallersByService.get(service);
+        return caller == null ? service : findCoveringService(caller);
+    }
+}

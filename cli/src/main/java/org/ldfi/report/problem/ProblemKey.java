@@ -1,0 +1,75 @@
+package org.ldfi.report.problem;
+
+import java.util.regex.Pattern;
+import org.ldfi.lineage.FailurePath;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Results;
+
+/**
+ * The place of a problem. It depends only on a finding's cause, so it is the same in every campaign.
+ *
+ * @param service empty for the client or, on real services, for the service that receives the request
+ * @param subject a step, call or counter; empty if the problem is about any call of {@code service}
+ * @param detail what separates two problems of one subject; often empty
+ */
+record ProblemKey(ProblemKind kind, String service, String subject, String detail) {
+    /** As many digits as give a problem's id the length of a finding's. */
+    private static final int ID_DIGIT_COUNT = 10;
+
+    /** Matches the reasons that say no more than that the request ended with an error. */
+    private static final Pattern CLEAN_FAILURE = Pattern.compile(
+            "the response has status|the connection closed|entry result is (error|timeout|unavailable)|entry (error|timeout|unavailable)");
+
+    static ProblemKey of(Cause cause) {
+        String service = cause.service();
+        String subject = cause.subject();
+        String mechanism = cause.mechanism();
+        int effectIndex = mechanism.indexOf(FailurePath.EFFECT_SEPARATOR);
+        if (cause.kind() == Outcome.MISSING_EVIDENCE) {
+            return new ProblemKey(ProblemKind.MISSING_EVIDENCE, service, subject, "");
+        } else if (subject.equals(Results.PROCESS_EXITED)) {
+            return new ProblemKey(ProblemKind.PROCESS_EXIT, "", "", mechanism);
+        } else if (effectIndex >= 0) {
+            return ofEffect(service, subject, mechanism.substring(effectIndex + FailurePath.EFFECT_SEPARATOR.length()));
+        } else if (mechanism.equals(FailurePath.NO_ATTEMPT_SUCCEEDED) || mechanism.startsWith(FailurePath.WAITED_FOR)) {
+            return ofCalls(service);
+        } else if (mechanism.startsWith(FailurePath.COUNT_AT_LEAST) || mechanism.startsWith(FailurePath.COUNT_BELOW)) {
+            String relation = mechanism.startsWith(FailurePath.COUNT_BELOW) ? FailurePath.COUNT_BELOW : FailurePath.COUNT_AT_LEAST;
+            return new ProblemKey(ProblemKind.WRONG_COUNT, "", subject, relation);
+        } else if (mechanism.equals(FailurePath.LIMIT_REACHED)) {
+            return new ProblemKey(ProblemKind.COUNTER_LIMIT, "", subject, "");
+        } else if (mechanism.equals(FailurePath.DEADLINE_EXCEEDED)) {
+            return new ProblemKey(ProblemKind.MISSED_DEADLINE, service, subject, "");
+        } else if (mechanism.startsWith(FailurePath.RETURNED)) {
+            String result = mechanism.substring(FailurePath.RETURNED.length());
+            return new ProblemKey(result.equals("invalid") ? ProblemKind.WRONG_ANSWER : ProblemKind.FAILING_STEP, service, subject, result);
+        }
+        boolean isClean = CLEAN_FAILURE.matcher(mechanism).lookingAt() || isHang(mechanism);
+        return new ProblemKey(isClean ? ProblemKind.UNTRACED_FAILURE : ProblemKind.FAILED_CHECK, service, "", mechanism);
+    }
+
+    static ProblemKey ofCalls(String service) {
+        return new ProblemKey(ProblemKind.UNHANDLED_CALLS, service, "", "");
+    }
+
+    /** An effect that is not known to be harmless is a failed check, so that accepting a service's errors never hides it. */
+    private static ProblemKey ofEffect(String service, String call, String effect) {
+        if (isHang(effect)) {
+            return new ProblemKey(ProblemKind.MISSING_TIMEOUT, service, "", "");
+        }
+        if (!CLEAN_FAILURE.matcher(effect).lookingAt()) {
+            return new ProblemKey(ProblemKind.FAILED_CHECK, service, call, effect);
+        }
+        return effect.contains("; only one replica of ") ? new ProblemKey(ProblemKind.NO_FAILOVER, service, "", "") : ofCalls(service);
+    }
+
+    private static boolean isHang(String effect) {
+        return effect.startsWith("no response within");
+    }
+
+    String computeId() {
+        String digest = new Cause(Outcome.VIOLATION, service, subject, kind.name() + " " + detail).computeId();
+        return Problem.ID_PREFIX + digest.substring(0, ID_DIGIT_COUNT);
+    }
+}

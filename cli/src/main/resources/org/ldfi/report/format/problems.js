@@ -1,0 +1,146 @@
+// The ranked list of problems, each of which opens to its findings. A finding's body is built when it is first opened.
+/* global FINDING_ANCHOR_PREFIX, createElement, createSection, formatCount, renderAbsentFinding, renderFinding, renderFindingBody,
+   renderShare, renderSize, scrollToCause */
+/* exported ProblemListView */
+
+const PROBLEM_ANCHOR_PREFIX = 'problem-';
+
+function isNewEntry(entry) {
+  return entry.change?.status === 'new' && !entry.accepted;
+}
+
+function renderProblem(problem, entries, findingElements) {
+  const newCount = entries.filter(isNewEntry).length;
+  return createElement(`details.problem.${problem.accepted ? 'accepted' : ''}`, {id: PROBLEM_ANCHOR_PREFIX + problem.id},
+    createElement('summary', {},
+      renderSize(problem.fault_count),
+      createElement('span.headline', {},
+        createElement('span.title', {},
+          createElement('span.sentence', {}, problem.title),
+          problem.broken_invariant && createElement('span.badge.solid.bad', {}, 'broken invariant'),
+          newCount > 0 && createElement('span.badge.bad', {}, newCount === entries.length ? 'new' : `${newCount} new`),
+          problem.accepted && createElement('span.badge.neutral', {}, 'accepted')),
+        createElement('span.change', {}, problem.change)),
+      createElement('span.finding-count', {}, formatCount(entries.length, 'finding')),
+      renderShare(problem.share_text, problem.request_share)),
+    createElement('div.problem-body', {},
+      findingElements,
+      createElement('p.muted', {}, 'To accept all findings of this problem, put ', createElement('code', {}, problem.id),
+        ' in the file for --accepted.')));
+}
+
+class ProblemListView {
+  constructor(report, navigationState) {
+    this.report = report;
+    this.navigationState = navigationState;
+    /** In the order in which they were opened. */
+    this.openAnchors = new Set();
+    /** A finding's item has its `entry` and its `problemAnchor`; a problem's has `findingAnchors`. */
+    this.itemsByAnchor = new Map();
+    /** The rows that show only while the list is expanded: those after the top ones, unless they have a new finding. */
+    this.extraRows = [];
+    this.isExpanded = false;
+    this.toggle = createElement('button.action', {
+      type: 'button',
+      click: () => {
+        this.setExpanded(!this.isExpanded);
+        navigationState.saveState();
+      },
+    });
+    const entriesById = new Map(report.entries.map(entry => [entry.finding.id, entry]));
+    this.rows = report.problems.map((problem, rank) => this.addProblem(problem, rank, problem.finding_ids.map(id => entriesById.get(id))));
+    this.setExpanded(false);
+    navigationState.addView('problems', this);
+  }
+
+  addProblem(problem, rank, entries) {
+    const findingElements = entries.map(entry =>
+      this.addItem(renderFinding(entry), {entry, problemAnchor: PROBLEM_ANCHOR_PREFIX + problem.id}));
+    const row = this.addItem(renderProblem(problem, entries, findingElements), {findingAnchors: findingElements.map(({id}) => id)});
+    if (rank >= this.report.top_problem_count && !entries.some(isNewEntry)) {
+      this.extraRows.push(row);
+    }
+    return row;
+  }
+
+  addItem(element, fields) {
+    element.addEventListener('toggle', () => this.handleToggle(element));
+    this.itemsByAnchor.set(element.id, {element, ...fields});
+    return element;
+  }
+
+  /** The event also follows a change by setOpen, which needs no further work. */
+  handleToggle({id, open}) {
+    if (open === this.openAnchors.has(id)) {
+      return;
+    }
+    // A problem's only finding opens with it, and its findings close with it.
+    const {findingAnchors = []} = this.itemsByAnchor.get(id);
+    findingAnchors.forEach(anchor => this.setOpen(anchor, open && findingAnchors.length === 1));
+    this.setOpen(id, open);
+    this.navigationState.saveState([...this.openAnchors].at(-1) ?? '');
+  }
+
+  setOpen(anchor, isOpen) {
+    const {entry, element} = this.itemsByAnchor.get(anchor);
+    element.open = isOpen;
+    this.openAnchors.delete(anchor);
+    if (isOpen) {
+      this.openAnchors.add(anchor);
+    }
+    if (isOpen && entry !== undefined && element.children.length === 1) {
+      element.append(renderFindingBody(entry, this.report));
+      element.querySelectorAll('.lineage').forEach(scrollToCause);
+    }
+  }
+
+  setExpanded(isExpanded) {
+    this.isExpanded = isExpanded;
+    this.extraRows.forEach(row => row.toggleAttribute('hidden', !isExpanded));
+    this.toggle.textContent = isExpanded ? 'Show fewer' : `Show all ${formatCount(this.rows.length, 'problem')}`;
+  }
+
+  getState() {
+    return {anchors: [...this.openAnchors], isExpanded: this.isExpanded};
+  }
+
+  restoreState({anchors, isExpanded}) {
+    this.setExpanded(isExpanded);
+    [...this.openAnchors].forEach(anchor => this.setOpen(anchor, false));
+    anchors.filter(anchor => this.itemsByAnchor.has(anchor)).forEach(anchor => this.setOpen(anchor, true));
+  }
+
+  revealAnchor(anchor) {
+    if (!anchor.startsWith(FINDING_ANCHOR_PREFIX) && !anchor.startsWith(PROBLEM_ANCHOR_PREFIX)) {
+      return false;
+    }
+    if (this.itemsByAnchor.has(anchor)) {
+      const {problemAnchor = anchor} = this.itemsByAnchor.get(anchor);
+      const {element: row, findingAnchors} = this.itemsByAnchor.get(problemAnchor);
+      this.setExpanded(this.isExpanded || row.hidden);
+      [problemAnchor, ...findingAnchors.length === 1 ? findingAnchors : [], anchor].forEach(each => this.setOpen(each, true));
+    }
+    document.querySelector('.unknown-finding')?.remove();
+    let element = document.getElementById(anchor);
+    if (element === null) {
+      element = createElement('p.callout.unknown-finding', {tabindex: -1},
+        `The address names ${anchor.replace('-', ' ')}, which is not in this report.`);
+      document.querySelector('.verdict-head').after(element);
+    }
+    element.scrollIntoView();
+    (element.querySelector('summary') ?? element).focus({preventScroll: true});
+    return true;
+  }
+
+  renderSections() {
+    const {absent_findings: absentFindings} = this.report;
+    return [
+      this.rows.length > 0 && createSection('problems', 'Problems',
+        'Each is one place to change. Broken invariants come first, then those that take the fewest faults.',
+        createElement('div.card', {}, this.rows, this.extraRows.length > 0 && createElement('footer', {}, this.toggle))),
+      absentFindings.length > 0 && createSection('earlier-findings', 'Earlier findings',
+        'In the baseline, and not among this campaign\'s findings.',
+        createElement('div.card', {}, absentFindings.map(renderAbsentFinding))),
+    ];
+  }
+}
