@@ -31,7 +31,7 @@ final class DiagnosisFileUpdater {
         CallGraph graph = new CallGraph(stored.calls());
         List<FindingRecord> missingFindings = findings.stream()
                 .limit(source.isEmulated() ? MAX_EMULATED_DIAGNOSIS_COUNT : MAX_REAL_DIAGNOSIS_COUNT)
-                .filter(finding -> stored.findDiagnosis(finding).map(Diagnosis::root).isEmpty())
+                .filter(finding -> source.isEmulated() || stored.findDiagnosis(finding).map(Diagnosis::root).isEmpty())
                 .toList();
         // The calls of an emulated target come from its mesh.
         Consumer<Trace> observer = source.isEmulated() ? trace -> {} : graph::addTrace;

@@ -55,11 +55,13 @@ class OutputDirectoryFuzzTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"result.json", "diagnoses.json"})
+    @ValueSource(strings = {"result.json", "diagnoses.json", "problems.json"})
     void editedDocumentCausesNoInternalError(String name) throws Exception {
         checkFileMutations(name, 40, () -> {
             assertNoInternalError(runLdfi("fault-sets", output));
             assertNoInternalError(runLdfi("formula", output));
+            assertNoInternalError(runLdfi("show", output));
+            assertNoInternalError(runLdfi("show", output, "p-"));
             assertNoInternalError(runLdfi("show", output, findingId));
             assertNoInternalError(runLdfi("replay", output, findingId));
             assertNoInternalError(runLdfi("compare", output, output));

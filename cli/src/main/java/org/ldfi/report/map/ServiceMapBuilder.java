@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
@@ -34,8 +36,6 @@ public final class ServiceMapBuilder {
         int smallestSetSize = Integer.MAX_VALUE;
         long failingSetCount;
     }
-
-    private record CountKey(String findingId, int size) {}
 
     private final CallGraph graph;
     private final Map<String, Tally> talliesByService = new TreeMap<>();
@@ -68,41 +68,31 @@ public final class ServiceMapBuilder {
         FailingSetDiagram sets = allSets.withoutRequests();
         failingSetCount = sets.countSets();
         sets.getFaults().forEach(fault -> servicesByFault.put(fault, graph.findService(fault)));
-        Map<CountKey, Long> counts = countSetsWithout(sets, service -> false);
-        Map<CountKey, Long> attributedCounts = countSetsWithout(sets, Optional::isEmpty);
-        counts.forEach((key, count) -> {
-            // A request that fails without faults has no other minimal set, whatever its services tolerate.
-            if (key.size() == 0 || !count.equals(attributedCounts.get(key))) {
-                uncertainSize = Math.min(uncertainSize, key.size());
-            }
-        });
-        servicesByFault.values().stream()
-                .flatMap(Optional::stream)
-                .distinct()
-                .forEach(service ->
-                        tallySets(getTally(service), counts, countSetsWithout(sets, Optional.of(service)::equals)));
+        // A request that fails without faults has no other minimal set, whatever its services tolerate.
+        uncertainSize = sets.findSubsets(FaultSet.EMPTY).isEmpty() ? uncertainSize : 0;
+        sets.findSmallestSizes().forEach((fault, size) -> Objects.requireNonNull(servicesByFault.get(fault))
+                .map(this::getTally)
+                .ifPresentOrElse(
+                        tally -> tally.smallestSetSize = Math.min(tally.smallestSetSize, size),
+                        () -> uncertainSize = Math.min(uncertainSize, size)));
+        Map<String, Long> counts = sets.countSetsWithout(fault -> false);
+        Map<String, Set<Fault>> faultsByService = new HashMap<>();
+        servicesByFault.forEach((fault, service) -> service.ifPresent(name -> faultsByService.computeIfAbsent(name, absent -> new HashSet<>()).add(fault)));
+        faultsByService.forEach((service, faults) -> tallySets(getTally(service), counts, sets.countSetsWithout(faults::contains)));
     }
 
-    private Map<CountKey, Long> countSetsWithout(FailingSetDiagram sets, Predicate<Optional<String>> isExcluded) {
-        Map<CountKey, Long> counts = new HashMap<>();
-        sets.countSetsWithout(
-                fault -> isExcluded.test(servicesByFault.get(fault)),
-                (label, size, count) -> counts.merge(new CountKey(label.findingId(), size), count, Long::sum));
-        return counts;
-    }
-
-    private static void tallySets(Tally tally, Map<CountKey, Long> counts, Map<CountKey, Long> countsElsewhere) {
+    private static void tallySets(Tally tally, Map<String, Long> counts, Map<String, Long> countsElsewhere) {
         tally.isInScope = true;
-        counts.forEach((key, count) -> {
-            long countAtService = count - countsElsewhere.getOrDefault(key, 0L);
+        counts.forEach((findingId, count) -> {
+            long countAtService = count - countsElsewhere.getOrDefault(findingId, 0L);
+            tally.failingSetCount += countAtService;
             if (countAtService > 0) {
-                tally.smallestSetSize = Math.min(tally.smallestSetSize, key.size());
-                tally.failingSetCount += countAtService;
-                tally.findingIds.add(key.findingId());
+                tally.findingIds.add(findingId);
+            }
+            if (countAtService == count) {
+                tally.removedFindingIds.add(findingId);
             }
         });
-        tally.removedFindingIds.addAll(tally.findingIds);
-        countsElsewhere.keySet().forEach(key -> tally.removedFindingIds.remove(key.findingId()));
     }
 
     /** Records a service that got a fault, although no trace may show a call to it. */

@@ -25,6 +25,12 @@ public record Problem(
         int affectedRequestCount,
         double requestShare,
         boolean accepted) {
+    public Problem {
+        if (findingIds.isEmpty()) {
+            throw new IllegalArgumentException("finding_ids of problem " + id + " is empty");
+        }
+    }
+
     public static final String ID_PREFIX = "p-";
 
     /** The number of problems that the terminal, summary.md and the first screen of report.html show. */

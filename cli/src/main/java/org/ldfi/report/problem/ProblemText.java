@@ -39,13 +39,13 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
             case PROCESS_EXIT -> "A process exits: " + reason;
             case MISSING_TIMEOUT -> "The request hangs while " + service + " waits for " + summarizeCalls();
             case NO_FAILOVER -> "Only one replica gets " + summarizeCalls() + " from " + service;
-            case UNHANDLED_CALLS -> "The request fails when " + service
-                    + (listCalls(finding -> !isLateAnswer(finding)).isEmpty() ? " stops waiting for " : " loses ") + summarizeCalls();
+            case UNHANDLED_CALLS -> "The request fails when " + summarizeCalls() + " of " + service
+                    + (listCalls(finding -> !isLateAnswer(finding)).isEmpty() ? " is answered too late" : " fails");
             case COUNTER_LIMIT -> "The retry budget or circuit breaker " + key.subject() + " stops a required call";
             case MISSED_DEADLINE -> "Step " + key.subject() + " of " + service + " misses its deadline";
             case FAILING_STEP -> "The request fails when " + describeStep() + " of " + service + " returns " + key.detail();
             case UNTRACED_FAILURE -> "The request fails, and no traced call shows why: " + reason;
-            case MISSING_EVIDENCE -> "A run cannot be judged: " + reason;
+            case MISSING_EVIDENCE -> isLostExport() ? "Traces are lost when the call " + key.subject() + " fails" : "A run cannot be judged: " + reason;
         };
     }
 
@@ -63,7 +63,7 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
             case MISSED_DEADLINE -> location + "raise the deadline of " + key.subject() + " above the timeouts and retries within it, or shorten those.";
             case FAILING_STEP -> location + "let " + describeStep() + " fall back to a partial answer where it now returns " + key.detail() + ".";
             case UNTRACED_FAILURE -> "Add a replica or a fallback for the case that " + describeFirstFaults() + ".";
-            case MISSING_EVIDENCE -> "Make the traces and the outcome arrive even when " + describeFirstFaults() + ".";
+            case MISSING_EVIDENCE -> isLostExport() ? location + "give " + key.subject() + " more attempts on more replicas, or a fallback." : "Make the traces and the outcome arrive even when " + describeFirstFaults() + ".";
         };
     }
 
@@ -104,7 +104,7 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
                 .sorted()
                 .toList();
         return String.join(", and ", clauses) + "."
-                + (coveredServices.isEmpty() ? "" : " That also covers the one required call of " + (coveredServices.size() == 1 ? "" : "each of ") + WordLists.joinWords(coveredServices, "and") + ".");
+                + (coveredServices.isEmpty() ? "" : " That also covers the calls of " + WordLists.joinWords(coveredServices, "and") + ".");
     }
 
     /** Returns the calls of the problem's own service that have a finding which {@code filter} accepts. */
@@ -134,6 +134,10 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
 
     private String describeFirstFaults() {
         return CauseSentence.describeFaults(findings.get(0).faults());
+    }
+
+    private boolean isLostExport() {
+        return findings.get(0).cause().mechanism().equals(FailurePath.NO_ATTEMPT_SUCCEEDED);
     }
 
     private boolean isBelowMinimum() {

@@ -111,7 +111,13 @@ final class Browser implements AutoCloseable {
 
     /** Opens every finding, and asserts that all text is whole, large enough and of sufficient contrast. */
     void assertReadable() {
-        driver.executeScript("document.querySelectorAll('.finding:not([open]) > summary').forEach(e => e.click())");
+        driver.executeScript("""
+                document.querySelectorAll('.finding').forEach(({id}) => {
+                  const link = document.body.appendChild(Object.assign(document.createElement('a'), {href: '#' + id}));
+                  link.click();
+                  link.remove();
+                })
+                """);
         waitUntil(() -> assertThat(evaluateExpression("document.querySelector('.finding:not(:has(.finding-body))')"))
                 .isNull());
         String script = Campaigns.readText(Path.of("cli/src/test/resources/org/ldfi/cli/report/unreadable-text.js"));

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.report.problem.Problem;
+import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
@@ -23,6 +25,10 @@ record Campaigns(Path root) {
     record Run(Path path, CommandResult invocation) {
         CampaignResult readResult() {
             return CampaignDirectory.open(path).readResult();
+        }
+
+        List<Problem> readProblems() {
+            return ProblemFile.read(CampaignDirectory.open(path)).orElseThrow().problems();
         }
 
         FindingRecord findBySubject(String subject) {

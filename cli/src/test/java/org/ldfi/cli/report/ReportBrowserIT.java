@@ -6,6 +6,7 @@ import static org.ldfi.cli.report.Browser.PHONE_WIDTH;
 import static org.ldfi.cli.report.Browser.waitUntil;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.model.FaultKind;
 import org.ldfi.report.store.FindingRecord;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
@@ -35,14 +37,41 @@ class ReportBrowserIT extends BrowserTestBase {
         browser.openReport(run.path(), DESKTOP_WIDTH, "");
         assertThat(browser.getText("h1")).startsWith("BUGS FOUND");
 
+        browser.clickElement(".problem:has(" + anchor + ") > summary");
         browser.clickElement(anchor + " > summary");
 
+        assertThat(browser.getText(anchor)).contains("crash: One instance is down");
         assertThat(browser.getText(anchor + " .fault"))
                 .isEqualTo(finding.faults().toString());
         assertThat(browser.getText(anchor + " .lineage .cut-mark")).contains("crash");
         assertThat(browser.getText(anchor + " .timeline"))
                 .contains("Failing run", "Passing run", "tv-cert@1", "unavailable");
         assertThat(browser.getText(anchor + " .command code")).isEqualTo(finding.replay());
+    }
+
+    @Test
+    void firstScreenOfAPhoneShowsABrokenInvariantWithItsChange() {
+        browser.openReport(run.path(), PHONE_WIDTH, "");
+
+        assertThat(browser.isOnScreen(".problem:nth-child(2) .change")).isTrue();
+        assertThat(browser.getText(".problem")).contains("broken invariant", "slots", "idempotent");
+    }
+
+    @Test
+    void headerLinkMovesTheFocusToItsSection() {
+        browser.openReport(run.path(), DESKTOP_WIDTH, "");
+
+        browser.findElement(".masthead a[href='#terms']").sendKeys(Keys.ENTER);
+
+        assertThat(browser.evaluateExpression("document.activeElement.textContent")).isEqualTo("Terms");
+        assertThat(browser.getText("#terms")).contains("Missing evidence", "drop-response", "outage");
+    }
+
+    @Test
+    void everyKindOfFaultIsExplained() {
+        browser.openReport(run.path(), DESKTOP_WIDTH, "");
+
+        assertThat(FaultKind.values()).allMatch(kind -> browser.evaluateExpression("describeFaultKind('" + kind.getLabel() + "')") != null);
     }
 
     @Test
@@ -64,8 +93,9 @@ class ReportBrowserIT extends BrowserTestBase {
         String firstAnchor = "#finding-" + run.findBySubject("hints").id();
         browser.openReport(run.path(), DESKTOP_WIDTH, firstAnchor);
 
-        browser.clickElement(firstAnchor + " > summary");
+        browser.clickElement(".problem:has(" + firstAnchor + ") > summary");
         waitUntil(() -> assertThat(browser.getDriver().getCurrentUrl()).endsWith("report.html"));
+        browser.clickElement(".problem:has(" + anchor + ") > summary");
         browser.clickElement(anchor + " > summary");
         waitUntil(() -> assertThat(browser.getDriver().getCurrentUrl()).endsWith(anchor));
         browser.getDriver().navigate().refresh();
@@ -78,6 +108,7 @@ class ReportBrowserIT extends BrowserTestBase {
     void backRestoresThePositionAndALinkWorksEveryTime() {
         browser.openReport(run.path(), DESKTOP_WIDTH, "");
         String link = ".hardening a[href='" + anchor + "']";
+        browser.clickElement(".hardening details:has(a[href='" + anchor + "']) > summary");
         browser.clickElement(link);
         assertThat(browser.isOnScreen(anchor)).isTrue();
 
@@ -93,12 +124,12 @@ class ReportBrowserIT extends BrowserTestBase {
     }
 
     @Test
-    void hardeningTableStartsWithTheServicesThatTolerateNoFaultAndCanShowAll() {
+    void hardeningTableSortsByRemovedFindingsAndCanShowAll() {
         browser.openReport(run.path(), DESKTOP_WIDTH, "");
-        String listRows = "[...document.querySelectorAll('.hardening tbody tr:not([hidden]) td:nth-child(2)')]"
-                + ".map(cell => cell.textContent)";
-        assertThat((List<?>) browser.evaluateExpression(listRows + ".slice(0, 3)"))
-                .allMatch("no fault"::equals);
+        String listRows = "[...document.querySelectorAll('.hardening tbody tr:not([hidden])')]"
+                + ".map(row => Math.max(0, ...[...row.querySelectorAll('summary')].map(cell => parseInt(cell.textContent))))";
+        List<Long> removedCounts = ((List<?>) browser.evaluateExpression(listRows)).stream().map(Long.class::cast).toList();
+        assertThat(removedCounts).startsWith(2L).isSortedAccordingTo(Comparator.reverseOrder());
         assertThat((List<?>) browser.evaluateExpression(listRows)).hasSize(10);
 
         browser.clickElement(".hardening footer button");

@@ -5,6 +5,7 @@ import static org.ldfi.cli.report.Browser.DESKTOP_WIDTH;
 import static org.ldfi.cli.report.Browser.PHONE_WIDTH;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Shell;
 import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.report.problem.Problem;
 
 /** Opens the reports of each kind of target and verdict in each browser. */
 class ReportVariantsIT extends BrowserTestBase {
@@ -27,6 +29,7 @@ class ReportVariantsIT extends BrowserTestBase {
 
     private static Path root;
     private static String earlierAnchor;
+    private static List<Problem> manyProblems;
 
     @BeforeAll
     static void runCampaigns(@TempDir Path directory) throws Exception {
@@ -40,6 +43,7 @@ class ReportVariantsIT extends BrowserTestBase {
                 "resolved", fixedMesh, "--max-faults=2", "--include=crash:reco*", "--baseline", baseline.path());
         campaigns.runMesh("incomplete", fixedMesh, "--search=whole-run", "--fault-kinds=crash", "--max-experiments=3");
         campaigns.runMarkupTarget("markup");
+        runManyProblems(campaigns);
         campaigns.run("services", "--services=examples/tutorial/services.yaml", "--max-faults=1");
         Shell shell = Shell.createInCheckout(root);
         try {
@@ -49,6 +53,44 @@ class ReportVariantsIT extends BrowserTestBase {
         } finally {
             shell.runCommand("ldfi cluster down --dir nodes").assertExitCode(ExitCode.OK);
         }
+    }
+
+    /** Runs a chain of 12 services, each with a problem of its own, and then again with the first problem accepted. */
+    private static void runManyProblems(Campaigns campaigns) {
+        StringBuilder mesh = new StringBuilder("version: 1\nentry: {call: s0.get}\nservices:\n  db: {endpoints: {get: {}}}\n");
+        for (int index = 0; index < 12; index++) {
+            mesh.append("  s%d: {endpoints: {get: {steps: [{call: db.get, name: own, timeout_ms: 5}, {call: %s.get, timeout_ms: %d}]}}}\n"
+                    .formatted(index, index == 11 ? "db" : "s" + (index + 1), 900 - 50 * index));
+        }
+        Run first = campaigns.runMesh("many", mesh.toString(), "--max-faults=1");
+        manyProblems = first.readProblems();
+        Path file = campaigns.writeFile("accepted.yaml",
+                "version: 1\naccepted: [{id: %s, reason: known, owner: a, expires: 2999-01-01}]".formatted(manyProblems.get(0).id()));
+        campaigns.runMesh("accepted", mesh.toString(), "--max-faults=1", "--baseline", first.path(), "--accepted", file);
+    }
+
+    @Test
+    void firstScreenShowsTheTopTenProblemsAndALinkRevealsAnother() {
+        browser.openReport(root.resolve("many"), DESKTOP_WIDTH, "");
+        String lastAnchor = "#finding-" + manyProblems.get(12).findingIds().get(0);
+
+        assertThat(manyProblems.subList(0, 10)).allMatch(problem -> browser.isOnScreen("#problem-" + problem.id()));
+        assertThat(browser.findElement("#problem-" + manyProblems.get(10).id()).isDisplayed()).isFalse();
+        browser.clickElement("#problems footer button");
+        assertThat(browser.findElement("#problem-" + manyProblems.get(12).id()).isDisplayed()).isTrue();
+
+        browser.openReport(root.resolve("many"), PHONE_WIDTH, lastAnchor);
+        assertThat(browser.isOnScreen(lastAnchor)).isTrue();
+    }
+
+    @Test
+    void anAcceptedFindingIsCountedOnce() {
+        browser.openReport(root.resolve("accepted"), DESKTOP_WIDTH, "");
+        int findingCount = manyProblems.stream().mapToInt(problem -> problem.findingIds().size()).sum();
+        int acceptedCount = manyProblems.get(0).findingIds().size();
+
+        assertThat(browser.getText(".statistics").replace('\n', ' '))
+                .contains((findingCount - acceptedCount) + " ongoing", acceptedCount + " accepted");
     }
 
     @ParameterizedTest
@@ -72,7 +114,7 @@ class ReportVariantsIT extends BrowserTestBase {
     void markupInNamesReasonsAndRequestsAppearsAsText() {
         browser.openReport(root.resolve("markup"), DESKTOP_WIDTH, "");
 
-        browser.clickElement(".finding > summary");
+        browser.clickElement(".problem > summary");
         browser.clickElement(".hardening a.service");
 
         assertThat(browser.getText(".finding-body"))
@@ -110,6 +152,7 @@ class ReportVariantsIT extends BrowserTestBase {
                 .startsWith("STILL FAILING")
                 .doesNotContain("PASS");
         assertThat(browser.getText(earlierAnchor)).contains("still fails");
+        assertThat(browser.getText(earlierAnchor + " .command code")).contains(" replay ", "still-failing");
     }
 
     @Test

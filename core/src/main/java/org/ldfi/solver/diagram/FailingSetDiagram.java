@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -84,15 +86,6 @@ public final class FailingSetDiagram {
 
     /** Counts the sets by label and size, smallest first. */
     public void countSets(CountConsumer consumer) {
-        countSetsWithout(fault -> false, consumer);
-    }
-
-    /** Counts the sets in which {@code isExcluded} accepts no fault, by label and size, smallest first. */
-    public void countSetsWithout(Predicate<Fault> isExcluded, CountConsumer consumer) {
-        boolean[] isExcludedByIndex = new boolean[faults.size()];
-        for (int index = 0; index < faults.size(); index++) {
-            isExcludedByIndex[index] = isExcluded.test(faults.get(index));
-        }
         // For each reference, the number of paths to it from the root that have `size` faults, and that have one more.
         int offset = nodes.getLeafCount();
         long[] counts = new long[offset + nodes.getNodeCount()];
@@ -105,8 +98,7 @@ public final class FailingSetDiagram {
                 long count = counts[node + offset];
                 if (count > 0) {
                     counts[nodes.getLow(node) + offset] += count;
-                    nextCounts[nodes.getHigh(node) + offset] +=
-                            isExcludedByIndex[nodes.getFaultIndex(node)] ? 0 : count;
+                    nextCounts[nodes.getHigh(node) + offset] += count;
                     hasPaths = true;
                 }
             }
@@ -120,6 +112,46 @@ public final class FailingSetDiagram {
             counts = nextCounts;
             nextCounts = reused;
         }
+    }
+
+    /** Counts, for each finding that has any, the sets in which {@code isExcluded} accepts no fault. */
+    public Map<String, Long> countSetsWithout(Predicate<Fault> isExcluded) {
+        boolean[] isExcludedByIndex = new boolean[faults.size()];
+        for (int index = 0; index < faults.size(); index++) {
+            isExcludedByIndex[index] = isExcluded.test(faults.get(index));
+        }
+        long[] pathCounts = nodes.countPaths(root, isExcludedByIndex);
+        Map<String, Long> countsByFindingId = new HashMap<>();
+        for (int index = 0; index < nodes.getLeafCount(); index++) {
+            for (SetLabel label : pathCounts[index] > 0 ? nodes.getLabels(~index) : List.<SetLabel>of()) {
+                countsByFindingId.merge(label.findingId(), pathCounts[index], Long::sum);
+            }
+        }
+        return countsByFindingId;
+    }
+
+    /** Returns, for each fault, the size of the smallest set that has it. */
+    public Map<Fault, Integer> findSmallestSizes() {
+        // For each reference, the fewest faults on a path from it to a label, and on one from the root to it.
+        int offset = nodes.getLeafCount();
+        int[] sizesBelow = new int[offset + nodes.getNodeCount()];
+        int[] sizesAbove = new int[sizesBelow.length];
+        sizesBelow[EMPTY + offset] = Integer.MAX_VALUE;
+        for (int node = 0; node < nodes.getNodeCount(); node++) {
+            sizesBelow[node + offset] = Math.min(sizesBelow[nodes.getLow(node) + offset], 1 + sizesBelow[nodes.getHigh(node) + offset]);
+        }
+        Arrays.fill(sizesAbove, Integer.MAX_VALUE);
+        sizesAbove[root + offset] = 0;
+        Map<Fault, Integer> sizesByFault = new HashMap<>();
+        for (int node = nodes.getNodeCount() - 1; node >= 0; node--) {
+            int size = sizesAbove[node + offset];
+            int low = nodes.getLow(node) + offset;
+            int high = nodes.getHigh(node) + offset;
+            sizesAbove[low] = Math.min(sizesAbove[low], size);
+            sizesAbove[high] = Math.min(sizesAbove[high], size + 1);
+            sizesByFault.merge(faults.get(nodes.getFaultIndex(node)), size + 1 + sizesBelow[high], Math::min);
+        }
+        return sizesByFault;
     }
 
     /**

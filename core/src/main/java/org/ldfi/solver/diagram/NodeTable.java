@@ -3,6 +3,7 @@ package org.ldfi.solver.diagram;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.ldfi.model.Interner;
 
@@ -97,6 +98,25 @@ final class NodeTable {
 
     List<SetLabel> getLabels(int leaf) {
         return leaves.getValue(~leaf);
+    }
+
+    /** Returns, by the index of each leaf, the number of paths to it from {@code root} that have no excluded fault. */
+    long[] countPaths(int root, boolean[] isExcludedByFaultIndex) {
+        int offset = getLeafCount();
+        long[] counts = new long[offset + getNodeCount()];
+        counts[root + offset] = 1;
+        // A report runs this loop once for each service, so it reads the arrays directly.
+        int[] faults = faultIndexes.elements();
+        int[] highs = highChildren.elements();
+        int[] lows = lowChildren.elements();
+        for (int node = getNodeCount() - 1; node >= 0; node--) {
+            long count = counts[node + offset];
+            counts[lows[node] + offset] += count;
+            counts[highs[node] + offset] += isExcludedByFaultIndex[faults[node]] ? 0 : count;
+        }
+        long[] leafCounts = new long[offset];
+        Arrays.setAll(leafCounts, index -> counts[~index + offset]);
+        return leafCounts;
     }
 
     /** Returns the number of sets of {@code reference}, each counted once for each of its labels. */

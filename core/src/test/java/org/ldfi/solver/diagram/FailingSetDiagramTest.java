@@ -125,14 +125,12 @@ class FailingSetDiagramTest {
                     .mapToObj(FailingSetDiagramTest::createFault)
                     .toList());
             Map<List<Object>, Long> counts = new HashMap<>();
-            diagram.countSetsWithout(
-                    fault::equals, (label, size, count) -> counts.merge(List.of(label, size), count, Long::sum));
+            diagram.countSets((label, size, count) -> counts.merge(List.of(label, size), count, Long::sum));
             List<FailingSet> smallestSets = new ArrayList<>();
             diagram.visitSmallestSets(2, smallestSets::add);
 
             assertThat(counts)
                     .isEqualTo(sets.stream()
-                            .filter(set -> !set.faults().contains(fault))
                             .collect(Collectors.groupingBy(
                                     set -> List.<Object>of(
                                             set.toLabel(), set.faults().size()),
@@ -144,6 +142,14 @@ class FailingSetDiagramTest {
                             .toList());
             assertThat(sample.builder.containsSubset(superset, label -> label.matchesRequest(1, 0)))
                     .isEqualTo(diagram.findSubsets(superset).stream().anyMatch(set -> set.matchesRequest(1, 0)));
+            assertThat(diagram.countSetsWithout(fault::equals)).isEqualTo(sets.stream()
+                    .filter(set -> !set.faults().contains(fault))
+                    .collect(Collectors.groupingBy(FailingSet::findingId, Collectors.counting())));
+            assertThat(diagram.findSmallestSizes().get(fault)).isEqualTo(sets.stream()
+                    .filter(set -> set.faults().contains(fault))
+                    .map(set -> set.faults().size())
+                    .min(Integer::compare)
+                    .orElse(null));
             assertThat(sets).containsAll(smallestSets);
             sets.stream()
                     .collect(Collectors.groupingBy(FailingSet::toLabel))
