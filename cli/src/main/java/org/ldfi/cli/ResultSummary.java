@@ -38,7 +38,12 @@ public final class ResultSummary {
             int otherCount = problem.findingIds().size() - 1;
             printField("finding", finding.id() + (otherCount == 0 ? "" : ", and " + otherCount + " more"), out);
             printField("", wrapText(CauseSentence.describeCause(finding)), out);
-            printField("faults", finding.faults().size() == 0 ? List.of(finding.faults().toString()) : finding.faults().getIds(), out);
+            printField(
+                    "faults",
+                    finding.faults().size() == 0
+                            ? List.of(finding.faults().toString())
+                            : finding.faults().getIds(),
+                    out);
             printField("replay", Formats.formatShortCommand("replay", directory) + " " + finding.id(), out);
             out.println();
         }
@@ -50,14 +55,21 @@ public final class ResultSummary {
 
     /** Prints what goes wrong, the change, and the requests that it affects. */
     public static void printProblem(Problem problem, CampaignResult result, PrintWriter out) {
-        String prefix = (problem.accepted() ? "Accepted. " : "") + (problem.brokenInvariant() ? "Broken invariant. " : "");
-        out.println(problem.id() + "  " + String.join("\n" + " ".repeat(problem.id().length() + 2), wrapText(prefix + problem.title() + ".")));
+        String prefix =
+                (problem.accepted() ? "Accepted. " : "") + (problem.brokenInvariant() ? "Broken invariant. " : "");
+        out.println(problem.id() + "  "
+                + String.join("\n" + " ".repeat(problem.id().length() + 2), wrapText(prefix + problem.title() + ".")));
         printField("change", wrapText(problem.change()), out);
-        printField("affects", String.format(Locale.ROOT, "%s%,d of %s; the smallest failing set has %s",
-                ResultText.describeBound(result),
-                problem.affectedRequestCount(),
-                formatCount(result.scope().requestCount(), "request"),
-                formatCount(problem.faultCount(), "fault")), out);
+        printField(
+                "affects",
+                String.format(
+                        Locale.ROOT,
+                        "%s%,d of %s; the smallest failing set has %s",
+                        ResultText.describeBound(result),
+                        problem.affectedRequestCount(),
+                        formatCount(result.scope().requestCount(), "request"),
+                        formatCount(problem.faultCount(), "fault")),
+                out);
     }
 
     /** Prints the verdict, what qualifies it, and the path of the HTML report in {@code directory}. */
@@ -69,7 +81,9 @@ public final class ResultSummary {
     }
 
     private static List<String> wrapText(String text) {
-        return WordUtils.wrap(sanitizeText(text), VALUE_WIDTH, "\n", false).lines().toList();
+        return WordUtils.wrap(sanitizeText(text), VALUE_WIDTH, "\n", false)
+                .lines()
+                .toList();
     }
 
     static void printField(String label, String value, PrintWriter out) {

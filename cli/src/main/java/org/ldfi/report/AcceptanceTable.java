@@ -26,7 +26,8 @@ final class AcceptanceTable {
      * A finding takes the entry for its id, its former id or its problem, and prefers one that has not expired. While a former
      * id still names a finding, another cause that shared it is not accepted.
      */
-    AcceptanceTable(List<Acceptance> acceptances, List<FindingRecord> findings, ProblemGroups problems, LocalDate today) {
+    AcceptanceTable(
+            List<Acceptance> acceptances, List<FindingRecord> findings, ProblemGroups problems, LocalDate today) {
         this.today = today;
         Map<String, Acceptance> acceptancesById = new HashMap<>();
         acceptances.forEach(acceptance -> acceptancesById.put(acceptance.id(), acceptance));
@@ -34,7 +35,9 @@ final class AcceptanceTable {
         Set<String> usedIds = new HashSet<>();
         for (FindingRecord finding : findings) {
             List<String> ids = new ArrayList<>(List.of(finding.id()));
-            Stream.ofNullable(finding.cause().formerId()).filter(id -> !findingIds.contains(id)).forEach(ids::add);
+            Stream.ofNullable(finding.cause().formerId())
+                    .filter(id -> !findingIds.contains(id))
+                    .forEach(ids::add);
             ids.addAll(problems.listProblemIds(finding));
             usedIds.addAll(ids);
             ids.stream()
@@ -43,11 +46,14 @@ final class AcceptanceTable {
                     .min(Comparator.comparing(acceptance -> acceptance.isExpired(today)))
                     .ifPresent(acceptance -> acceptancesByFindingId.put(finding.id(), acceptance));
         }
-        unusedAcceptances = acceptances.stream().filter(acceptance -> !usedIds.contains(acceptance.id())).toList();
+        unusedAcceptances = acceptances.stream()
+                .filter(acceptance -> !usedIds.contains(acceptance.id()))
+                .toList();
     }
 
     /** Returns the entry for {@code finding}, even if it has expired. */
-    @Nullable Acceptance findAcceptance(FindingRecord finding) {
+    @Nullable
+    Acceptance findAcceptance(FindingRecord finding) {
         return acceptancesByFindingId.get(finding.id());
     }
 

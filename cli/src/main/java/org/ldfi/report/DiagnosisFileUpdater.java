@@ -26,16 +26,22 @@ final class DiagnosisFileUpdater {
     private DiagnosisFileUpdater() {}
 
     /** Returns the updated file. {@code findings} are in order of importance. */
-    static DiagnosisFile updateFile(CampaignDirectory directory, List<FindingRecord> findings, TraceSource source, List<Experiment> faultFreeExperiments) {
+    static DiagnosisFile updateFile(
+            CampaignDirectory directory,
+            List<FindingRecord> findings,
+            TraceSource source,
+            List<Experiment> faultFreeExperiments) {
         DiagnosisFile stored = DiagnosisFile.read(directory);
         CallGraph graph = new CallGraph(stored.calls());
         List<FindingRecord> missingFindings = findings.stream()
                 .limit(source.isEmulated() ? MAX_EMULATED_DIAGNOSIS_COUNT : MAX_REAL_DIAGNOSIS_COUNT)
-                .filter(finding -> source.isEmulated() || stored.findDiagnosis(finding).map(Diagnosis::root).isEmpty())
+                .filter(finding -> source.isEmulated()
+                        || stored.findDiagnosis(finding).map(Diagnosis::root).isEmpty())
                 .toList();
         // The calls of an emulated target come from its mesh.
         Consumer<Trace> observer = source.isEmulated() ? trace -> {} : graph::addTrace;
-        Map<String, Diagnosis> newDiagnoses = Diagnoses.collectDiagnoses(missingFindings, faultFreeExperiments, source, observer);
+        Map<String, Diagnosis> newDiagnoses =
+                Diagnoses.collectDiagnoses(missingFindings, faultFreeExperiments, source, observer);
         Map<String, Diagnosis> diagnosesByKey = new TreeMap<>();
         for (FindingRecord finding : findings) {
             Optional.ofNullable(newDiagnoses.get(finding.id()))
@@ -43,7 +49,8 @@ final class DiagnosisFileUpdater {
                     .ifPresent(diagnosis -> diagnosesByKey.put(DiagnosisFile.toKey(finding), diagnosis));
         }
         if (!source.isEmulated() && graph.getCalls().isEmpty()) {
-            source.mapTraces(faultFreeExperiments.stream().limit(1).toList(), Function.identity()).forEach(observer);
+            source.mapTraces(faultFreeExperiments.stream().limit(1).toList(), Function.identity())
+                    .forEach(observer);
         }
         DiagnosisFile updated = new DiagnosisFile(diagnosesByKey, graph.getCalls());
         updated.write(directory);

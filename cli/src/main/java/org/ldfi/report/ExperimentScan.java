@@ -29,7 +29,9 @@ record ExperimentScan(List<Experiment> faultFreeExperiments, Set<String> crashed
     }
 
     private void addExperiment(ExperimentRecord record) {
-        if (record.faults().size() == 0 && record.outcome() == Outcome.PASS && !record.toExperiment().isProbe()) {
+        if (record.faults().size() == 0
+                && record.outcome() == Outcome.PASS
+                && !record.toExperiment().isProbe()) {
             faultFreeExperiments.add(record.toExperiment());
         }
         for (Fault fault : record.faults().faults()) {
@@ -37,8 +39,12 @@ record ExperimentScan(List<Experiment> faultFreeExperiments, Set<String> crashed
                 crashedServices.add(SpanNames.getServiceName(fault.subject()));
             } else if (fault.kind().isOnAttempt() && record.evidenceDigest().equals(StoreJson.REAL_SERVICES_DIGEST)) {
                 String path = fault.getLocation();
-                String caller = new Fault(fault.kind(), path.substring(0, Math.max(0, path.lastIndexOf('/')))).getRealService();
-                realCalls.add(new CallSite(path, caller.isEmpty() ? "" : caller + ".0", new Fault(fault.kind(), path).getRealService() + ".0"));
+                String caller =
+                        new Fault(fault.kind(), path.substring(0, Math.max(0, path.lastIndexOf('/')))).getRealService();
+                realCalls.add(new CallSite(
+                        path,
+                        caller.isEmpty() ? "" : caller + ".0",
+                        new Fault(fault.kind(), path).getRealService() + ".0"));
             }
         }
     }

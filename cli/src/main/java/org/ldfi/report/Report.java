@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.Comparison;
-import org.ldfi.report.compare.Comparison.Change;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.ServiceMap;
 import org.ldfi.report.problem.Problem;
@@ -61,7 +60,11 @@ public record Report(
 
     /** Returns the entry of the most important finding of {@code problem}. */
     public Entry getFirstEntry(Problem problem) {
-        return entries.stream().filter(entry -> entry.finding().id().equals(problem.findingIds().get(0))).findFirst().orElseThrow();
+        return entries.stream()
+                .filter(entry ->
+                        entry.finding().id().equals(problem.findingIds().get(0)))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns whether the search reached its end, so that the campaign has no findings but the listed ones. */
@@ -93,5 +96,4 @@ public record Report(
                 ? "STILL FAILING: " + failures + "; within it, " + verdict.substring(verdict.indexOf(':') + 2)
                 : verdict + "; " + failures;
     }
-
 }

@@ -86,7 +86,8 @@ public final class ReportBuilder {
                         .thenComparingInt(finding -> -finding.affectedRequestCount()))
                 .toList();
         ExperimentScan scan = ExperimentScan.read(directory);
-        DiagnosisFile diagnoses = DiagnosisFileUpdater.updateFile(directory, groups.sortByProblem(findings), source, scan.faultFreeExperiments());
+        DiagnosisFile diagnoses = DiagnosisFileUpdater.updateFile(
+                directory, groups.sortByProblem(findings), source, scan.faultFreeExperiments());
         FailingSetDiagram sets = directory.readFailingSets();
         Map<String, SetSummary> summariesById = new LinkedHashMap<>();
         findings.forEach(finding -> summariesById.put(finding.id(), new SetSummary(finding)));
@@ -94,11 +95,20 @@ public final class ReportBuilder {
         List<Report.Entry> entries = summariesById.values().stream()
                 .map(summary -> createEntry(summary, diagnoses, accepted, directory))
                 .toList();
-        CallGraph graph = new CallGraph(Stream.of(modelCalls, diagnoses.calls(), scan.realCalls()).flatMap(Collection::stream).toList());
+        CallGraph graph = new CallGraph(Stream.of(modelCalls, diagnoses.calls(), scan.realCalls())
+                .flatMap(Collection::stream)
+                .toList());
         return new Report(
                 result,
-                groups.rankProblems(findings, sets, result.scope().requestCount(), accepted::isAccepted,
-                        finding -> diagnoses.findDiagnosis(finding).orElse(NO_DIAGNOSIS).findCountingServices()),
+                groups.rankProblems(
+                        findings,
+                        sets,
+                        result.scope().requestCount(),
+                        accepted::isAccepted,
+                        finding -> diagnoses
+                                .findDiagnosis(finding)
+                                .orElse(NO_DIAGNOSIS)
+                                .findCountingServices()),
                 entries,
                 comparison,
                 buildMap(directory, result, graph, scan, entries),
@@ -107,8 +117,14 @@ public final class ReportBuilder {
                 InferredLineageText.describeServices(directory));
     }
 
-    private static ServiceMap buildMap(CampaignDirectory directory, CampaignResult result, CallGraph graph, ExperimentScan scan, List<Report.Entry> entries) {
-        ServiceMapBuilder builder = new ServiceMapBuilder(graph, directory.readManifest().options().filter().toPredicate());
+    private static ServiceMap buildMap(
+            CampaignDirectory directory,
+            CampaignResult result,
+            CallGraph graph,
+            ExperimentScan scan,
+            List<Report.Entry> entries) {
+        ServiceMapBuilder builder = new ServiceMapBuilder(
+                graph, directory.readManifest().options().filter().toPredicate());
         builder.addFailingSets(directory.readFailingSets());
         scan.crashedServices().forEach(builder::addService);
         for (Report.Entry entry : entries) {
@@ -128,7 +144,10 @@ public final class ReportBuilder {
                 .map(change -> new Report.AbsentFinding(
                         change,
                         CauseSentence.describeCause(change.finding()),
-                        change.status() == Comparison.Status.ONGOING ? Formats.formatReplayCommand(directory.getPath(), change.finding().id()) : ""))
+                        change.status() == Comparison.Status.ONGOING
+                                ? Formats.formatReplayCommand(
+                                        directory.getPath(), change.finding().id())
+                                : ""))
                 .toList();
     }
 
@@ -148,7 +167,8 @@ public final class ReportBuilder {
                         .addSample(set.faults()));
     }
 
-    private Report.Entry createEntry(SetSummary summary, DiagnosisFile diagnosisFile, AcceptanceTable accepted, CampaignDirectory directory) {
+    private Report.Entry createEntry(
+            SetSummary summary, DiagnosisFile diagnosisFile, AcceptanceTable accepted, CampaignDirectory directory) {
         FindingRecord finding = summary.finding;
         return new Report.Entry(
                 finding,

@@ -84,7 +84,8 @@ final class FailureTracer {
         }
         if (check != null && check.getKind() instanceof SpanKind.CounterTest test) {
             path.add(check);
-            String relation = check.getResult().equals(Results.TRUE) ? FailurePath.COUNT_AT_LEAST : FailurePath.COUNT_BELOW;
+            String relation =
+                    check.getResult().equals(Results.TRUE) ? FailurePath.COUNT_AT_LEAST : FailurePath.COUNT_BELOW;
             return createCause(test.key(), relation + test.atLeast());
         }
         return createCause(step, result);
@@ -155,7 +156,8 @@ final class FailureTracer {
         }
         if (compensationId == null) {
             String name = SpanNames.isGeneratedName(source.getName()) ? step : source.getName();
-            compensationId = createCause(name, FailurePath.RETURNED + source.getResult()).computeId();
+            compensationId =
+                    createCause(name, FailurePath.RETURNED + source.getResult()).computeId();
         }
         return skipCompensation(failure, siblings);
     }

@@ -43,7 +43,8 @@ final class AcceptedFindingsFile {
     private static String readId(YamlNode node) {
         String id = readText(node).toLowerCase(Locale.ROOT);
         if (!ID.matcher(id).matches()) {
-            throw node.createError("id must be a finding's 12 hexadecimal digits, or a problem's p- and 10, but is '" + id + "'");
+            throw node.createError(
+                    "id must be a finding's 12 hexadecimal digits, or a problem's p- and 10, but is '" + id + "'");
         }
         return id;
     }

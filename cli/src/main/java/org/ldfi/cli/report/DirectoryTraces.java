@@ -42,7 +42,9 @@ final class DirectoryTraces {
             return action.apply(TraceSource.ofUnavailableTarget("the target does not start (" + e.getMessage() + ")"));
         }
         try (factory) {
-            return action.apply(createSource(directory, factory, !spec.runsCommands()).withModelCalls(() -> MeshCalls.listCalls(spec, directory.readManifest().options().requests())));
+            return action.apply(createSource(directory, factory, !spec.runsCommands())
+                    .withModelCalls(() -> MeshCalls.listCalls(
+                            spec, directory.readManifest().options().requests())));
         }
     }
 

@@ -35,7 +35,9 @@ final class MeshCalls {
         Mesh mesh = text.parseMesh();
         MeshCalls lister = new MeshCalls(requests);
         for (Mesh.Service service : mesh.services()) {
-            service.endpoints().forEach(endpoint -> lister.stepsByEndpoint.put(service.name() + "." + endpoint.name(), endpoint.steps()));
+            service.endpoints()
+                    .forEach(endpoint ->
+                            lister.stepsByEndpoint.put(service.name() + "." + endpoint.name(), endpoint.steps()));
         }
         lister.addCalls(mesh.entry(), "", "");
         mesh.telemetry().getSteps().forEach(step -> lister.addCalls(step, "", ""));
@@ -43,13 +45,16 @@ final class MeshCalls {
     }
 
     private void addCalls(Step step, String pathPrefix, String callerInstance) {
-        if (step.when() instanceof Condition.AttributeIn condition && !matchesByCondition.computeIfAbsent(condition, this::matchesAnyRequest)) {
+        if (step.when() instanceof Condition.AttributeIn condition
+                && !matchesByCondition.computeIfAbsent(condition, this::matchesAnyRequest)) {
             return;
         }
         if (step.action() instanceof Action.Call call) {
             CallSite site = new CallSite(pathPrefix + step.name() + "@1", callerInstance, call.service() + ".0");
             calls.add(site);
-            stepsByEndpoint.getOrDefault(call.getTarget(), List.of()).forEach(inner -> addCalls(inner, site.path() + "/", site.instance()));
+            stepsByEndpoint
+                    .getOrDefault(call.getTarget(), List.of())
+                    .forEach(inner -> addCalls(inner, site.path() + "/", site.instance()));
         } else if (step.action() instanceof Action.Parallel parallel) {
             parallel.branches().forEach(branch -> addCalls(branch, pathPrefix, callerInstance));
         }
@@ -60,6 +65,7 @@ final class MeshCalls {
     }
 
     private boolean matchesAnyRequest(Condition.AttributeIn condition) {
-        return requests.stream().anyMatch(new SpanKind.AttributeTest(condition.attribute(), condition.values())::matches);
+        return requests.stream()
+                .anyMatch(new SpanKind.AttributeTest(condition.attribute(), condition.values())::matches);
     }
 }

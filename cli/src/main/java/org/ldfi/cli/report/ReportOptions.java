@@ -134,7 +134,9 @@ public final class ReportOptions {
         for (Report.Entry entry : report.entries()) {
             Acceptance acceptance = entry.acceptance();
             if (acceptance != null) {
-                String id = acceptance.id().startsWith(Problem.ID_PREFIX) ? acceptance.id() : entry.finding().id();
+                String id = acceptance.id().startsWith(Problem.ID_PREFIX)
+                        ? acceptance.id()
+                        : entry.finding().id();
                 lines.add(id + "  " + FindingText.describeAcceptance(entry));
             }
         }

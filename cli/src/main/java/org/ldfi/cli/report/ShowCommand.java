@@ -36,7 +36,11 @@ public final class ShowCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "DIR", description = "The campaign's output directory.")
     private Path path;
 
-    @Parameters(index = "1", arity = "0..1", paramLabel = "ID", description = "The id of a problem or a finding, or a unique prefix of it.")
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "ID",
+            description = "The id of a problem or a finding, or a unique prefix of it.")
     private @Nullable String id;
 
     @Override
@@ -65,10 +69,12 @@ public final class ShowCommand extends Subcommand {
     }
 
     private Problem selectProblem(List<Problem> problems, String prefix) {
-        List<Problem> matches = problems.stream().filter(problem -> problem.id().startsWith(prefix)).toList();
+        List<Problem> matches = problems.stream()
+                .filter(problem -> problem.id().startsWith(prefix))
+                .toList();
         if (matches.size() != 1) {
-            throw new InputException(path + ": " + (matches.isEmpty() ? "unknown" : "ambiguous") + " problem id '" + prefix
-                    + "'; '" + Formats.formatShortCommand("show", path) + "' lists the problems");
+            throw new InputException(path + ": " + (matches.isEmpty() ? "unknown" : "ambiguous") + " problem id '"
+                    + prefix + "'; '" + Formats.formatShortCommand("show", path) + "' lists the problems");
         }
         return matches.get(0);
     }
@@ -79,17 +85,21 @@ public final class ShowCommand extends Subcommand {
         result.findings().stream()
                 .filter(finding -> problem.findingIds().contains(finding.id()))
                 .sorted(Comparator.comparingInt(finding -> problem.findingIds().indexOf(finding.id())))
-                .forEach(finding -> getOut().println(finding.id() + "  " + Formats.sanitizeText(CauseSentence.describeCause(finding))));
-        getOut().println("\nExplain one: " + Formats.formatShortCommand("show", path) + " " + problem.findingIds().get(0));
+                .forEach(finding -> getOut().println(
+                                finding.id() + "  " + Formats.sanitizeText(CauseSentence.describeCause(finding))));
+        getOut().println("\nExplain one: " + Formats.formatShortCommand("show", path) + " "
+                + problem.findingIds().get(0));
     }
 
     private void printFinding(CampaignDirectory directory, FindingRecord finding, CampaignResult result) {
         getOut().println(finding.id() + "  " + Formats.sanitizeText(CauseSentence.formatTitle(finding.cause())) + "\n");
-        FindingText.renderLines(finding, readDiagnosis(directory, finding), result).forEach(getOut()::println);
+        FindingText.renderLines(finding, readDiagnosis(directory, finding), result)
+                .forEach(getOut()::println);
         getOut().println();
         ProblemFile.read(directory)
                 .flatMap(file -> file.findProblemOf(finding))
-                .ifPresent(problem -> getOut().println("Problem " + problem.id() + ": " + Formats.sanitizeText(problem.change())));
+                .ifPresent(problem ->
+                        getOut().println("Problem " + problem.id() + ": " + Formats.sanitizeText(problem.change())));
         getOut().println("Replay: " + Formats.formatShortCommand("replay", path) + " " + finding.id());
     }
 

@@ -58,7 +58,12 @@ public record Comparison(
      * @param reason that of the run's judgement; empty if a release before 0.3.0 stored the rerun
      * @param evidenceDigest as {@code reason}
      */
-    public record Rerun(Experiment experiment, String findingId, boolean allFaultsInjected, @OptionalKey String reason, @OptionalKey String evidenceDigest) {
+    public record Rerun(
+            Experiment experiment,
+            String findingId,
+            boolean allFaultsInjected,
+            @OptionalKey String reason,
+            @OptionalKey String evidenceDigest) {
         /** Returns nothing if the target gave no answer, or is not the {@code targetVersion} that the campaign pins. */
         static Optional<Rerun> of(Trace trace, @Nullable String targetVersion) {
             Judgement judgement = trace.judgement();
@@ -70,7 +75,9 @@ public record Comparison(
                     trace.experiment(),
                     judgement.cause() == null ? "" : Finding.computeId(judgement.cause()),
                     root != null
-                            && root.collectFaults().equals(trace.experiment().faults()), judgement.reason(), StoreJson.formatDigest(judgement.evidenceDigest())));
+                            && root.collectFaults().equals(trace.experiment().faults()),
+                    judgement.reason(),
+                    StoreJson.formatDigest(judgement.evidenceDigest())));
         }
     }
 

@@ -36,7 +36,8 @@ public final class CauseSentence {
         if (UNEXPLAINED_REASON.matcher(finding.reason()).lookingAt() && !effect.contains(finding.reason())) {
             effect += ", and the request fails (" + finding.reason() + ")";
         }
-        return (finding.faults().size() == 0 ? "With no fault injected" : "When " + describeFaults(finding.faults())) + ", " + effect + consequence;
+        return (finding.faults().size() == 0 ? "With no fault injected" : "When " + describeFaults(finding.faults()))
+                + ", " + effect + consequence;
     }
 
     /** Returns a clause such as {@code drm-standby.2 is down}. */
@@ -105,7 +106,8 @@ public final class CauseSentence {
                     + ", above its limit";
         }
         if (mechanism.startsWith(FailurePath.COUNT_BELOW)) {
-            return "counter " + cause.subject() + " stays below " + mechanism.substring(FailurePath.COUNT_BELOW.length());
+            return "counter " + cause.subject() + " stays below "
+                    + mechanism.substring(FailurePath.COUNT_BELOW.length());
         }
         return switch (mechanism) {
             case FailurePath.NO_ATTEMPT_SUCCEEDED -> "every attempt of call " + cause.subject() + location + " fails";

@@ -26,7 +26,10 @@ public final class FindingText {
         lines.add("");
         addField(lines, "outcome", describeOutcome(finding));
         if (finding.kind() == Outcome.MISSING_EVIDENCE) {
-            addField(lines, "", "(a run whose trace or outcome is lost cannot be shown to pass, so it counts as a failure)");
+            addField(
+                    lines,
+                    "",
+                    "(a run whose trace or outcome is lost cannot be shown to pass, so it counts as a failure)");
         }
         List<String> faultIds = finding.faults().size() == 0
                 ? List.of(finding.faults().toString())
@@ -39,7 +42,8 @@ public final class FindingText {
         addField(
                 lines,
                 "affects",
-                ResultText.describeBound(result) + formatShare(finding.requestShare()) + " of the sampled requests; this one has " + ResultText.describeBound(result)
+                ResultText.describeBound(result) + formatShare(finding.requestShare())
+                        + " of the sampled requests; this one has " + ResultText.describeBound(result)
                         + Formats.formatCount(finding.faultSetCount(), "minimal set"));
         lines.add("");
         lines.addAll(DiagnosisTree.renderLines(diagnosis));

@@ -74,7 +74,9 @@ public final class HtmlReport {
         }
         for (int index = 0; index < report.problems().size(); index++) {
             ((ObjectNode) data.get("problems").get(index))
-                    .put("share_text", FindingText.formatShare(report.problems().get(index).requestShare()));
+                    .put(
+                            "share_text",
+                            FindingText.formatShare(report.problems().get(index).requestShare()));
         }
         data.put("bound_text", ResultText.describeBound(result));
         data.put("top_problem_count", Problem.TOP_COUNT);

@@ -95,8 +95,10 @@ public final class MarkdownReport {
                         .map(absent -> List.of(
                                 absent.change().finding().id(),
                                 StoreJson.toLabel(absent.change().status()),
-                                CauseSentence.formatTitle(absent.change().finding().cause()),
-                                absent.change().explanation() + (absent.replay().isEmpty() ? "" : " Replay: " + absent.replay())))
+                                CauseSentence.formatTitle(
+                                        absent.change().finding().cause()),
+                                absent.change().explanation()
+                                        + (absent.replay().isEmpty() ? "" : " Replay: " + absent.replay())))
                         .toList(),
                 MAX_ROW_COUNT);
     }
@@ -105,7 +107,8 @@ public final class MarkdownReport {
         FindingRecord finding = entry.finding();
         lines.addAll(List.of("", "## " + escapeText(finding.id() + " " + entry.title()), ""));
         // No text can end an indented code block, unlike a fenced one.
-        FindingText.renderLines(finding, entry.diagnosis(), result).forEach(line -> lines.add(("    " + line).stripTrailing()));
+        FindingText.renderLines(finding, entry.diagnosis(), result)
+                .forEach(line -> lines.add(("    " + line).stripTrailing()));
         lines.addAll(List.of("", "    " + Formats.sanitizeText(entry.replay())));
     }
 

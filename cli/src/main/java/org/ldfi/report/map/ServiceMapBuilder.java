@@ -70,15 +70,18 @@ public final class ServiceMapBuilder {
         sets.getFaults().forEach(fault -> servicesByFault.put(fault, graph.findService(fault)));
         // A request that fails without faults has no other minimal set, whatever its services tolerate.
         uncertainSize = sets.findSubsets(FaultSet.EMPTY).isEmpty() ? uncertainSize : 0;
-        sets.findSmallestSizes().forEach((fault, size) -> Objects.requireNonNull(servicesByFault.get(fault))
-                .map(this::getTally)
-                .ifPresentOrElse(
-                        tally -> tally.smallestSetSize = Math.min(tally.smallestSetSize, size),
-                        () -> uncertainSize = Math.min(uncertainSize, size)));
+        sets.findSmallestSizes()
+                .forEach((fault, size) -> Objects.requireNonNull(servicesByFault.get(fault))
+                        .map(this::getTally)
+                        .ifPresentOrElse(
+                                tally -> tally.smallestSetSize = Math.min(tally.smallestSetSize, size),
+                                () -> uncertainSize = Math.min(uncertainSize, size)));
         Map<String, Long> counts = sets.countSetsWithout(fault -> false);
         Map<String, Set<Fault>> faultsByService = new HashMap<>();
-        servicesByFault.forEach((fault, service) -> service.ifPresent(name -> faultsByService.computeIfAbsent(name, absent -> new HashSet<>()).add(fault)));
-        faultsByService.forEach((service, faults) -> tallySets(getTally(service), counts, sets.countSetsWithout(faults::contains)));
+        servicesByFault.forEach((fault, service) -> service.ifPresent(name ->
+                faultsByService.computeIfAbsent(name, absent -> new HashSet<>()).add(fault)));
+        faultsByService.forEach(
+                (service, faults) -> tallySets(getTally(service), counts, sets.countSetsWithout(faults::contains)));
     }
 
     private static void tallySets(Tally tally, Map<String, Long> counts, Map<String, Long> countsElsewhere) {

@@ -27,6 +27,8 @@ public record ProblemFile(List<Problem> problems) {
     }
 
     public Optional<Problem> findProblemOf(FindingRecord finding) {
-        return problems.stream().filter(problem -> problem.findingIds().contains(finding.id())).findFirst();
+        return problems.stream()
+                .filter(problem -> problem.findingIds().contains(finding.id()))
+                .findFirst();
     }
 }

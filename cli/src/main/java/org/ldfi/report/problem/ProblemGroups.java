@@ -37,7 +37,9 @@ public final class ProblemGroups {
             ProblemKey key = ProblemKey.of(cause);
             ownKeysByFindingId.put(finding.id(), key);
             if (key.kind() == ProblemKind.UNHANDLED_CALLS) {
-                callNamesByService.computeIfAbsent(cause.service(), absent -> new HashSet<>()).add(cause.subject());
+                callNamesByService
+                        .computeIfAbsent(cause.service(), absent -> new HashSet<>())
+                        .add(cause.subject());
                 if (!ProblemText.isLateAnswer(finding)) {
                     failedCalls.add(new Call(cause.service(), cause.subject()));
                 }
@@ -47,7 +49,9 @@ public final class ProblemGroups {
         for (CallSite site : calls) {
             Call call = new Call(SpanNames.getServiceName(site.callerInstance()), site.toCallName());
             if (failedCalls.contains(call)) {
-                callersByService.computeIfAbsent(site.toService(), absent -> new HashSet<>()).add(call.service());
+                callersByService
+                        .computeIfAbsent(site.toService(), absent -> new HashSet<>())
+                        .add(call.service());
             }
         }
         // A service with one required call only passes its failure on. If one service requires it, and needs a fallback
@@ -65,7 +69,10 @@ public final class ProblemGroups {
 
     /** Returns the ids of the problems whose acceptance covers {@code finding}: its problem's, and that of its own place. */
     public List<String> listProblemIds(FindingRecord finding) {
-        return Stream.of(getKey(finding), getOwnKey(finding)).map(ProblemKey::computeId).distinct().toList();
+        return Stream.of(getKey(finding), getOwnKey(finding))
+                .map(ProblemKey::computeId)
+                .distinct()
+                .toList();
     }
 
     /** Returns {@code findings} with the first of each problem moved to the front, broken invariants before the others. */
@@ -74,7 +81,9 @@ public final class ProblemGroups {
                 .map(members -> members.get(0))
                 .sorted(Comparator.comparing(finding -> !getKey(finding).kind().isBrokenInvariant()))
                 .toList();
-        return Stream.concat(firstFindings.stream(), findings.stream()).distinct().toList();
+        return Stream.concat(firstFindings.stream(), findings.stream())
+                .distinct()
+                .toList();
     }
 
     /**
@@ -90,13 +99,17 @@ public final class ProblemGroups {
             Predicate<FindingRecord> isAccepted,
             Function<FindingRecord, Set<String>> countingServices) {
         Map<String, BitSet> requestsByFindingId = new HashMap<>();
-        sets.countSets((label, size, count) -> requestsByFindingId.computeIfAbsent(label.findingId(), absent -> new BitSet()).or(label.requests()));
+        sets.countSets((label, size, count) -> requestsByFindingId
+                .computeIfAbsent(label.findingId(), absent -> new BitSet())
+                .or(label.requests()));
         List<Problem> problems = new ArrayList<>();
         groupFindings(findings).forEach((key, members) -> {
             BitSet requests = new BitSet();
             members.forEach(finding -> requests.or(requestsByFindingId.getOrDefault(finding.id(), new BitSet())));
             // A finding whose sets were withdrawn or not exported still has its own count.
-            int affectedCount = members.stream().mapToInt(FindingRecord::affectedRequestCount).reduce(requests.cardinality(), Math::max);
+            int affectedCount = members.stream()
+                    .mapToInt(FindingRecord::affectedRequestCount)
+                    .reduce(requests.cardinality(), Math::max);
             ProblemText text = new ProblemText(key, members, countingServices.apply(members.get(0)));
             problems.add(new Problem(
                     key.computeId(),
@@ -105,7 +118,10 @@ public final class ProblemGroups {
                     text.formatTitle(),
                     text.describeChange(),
                     members.stream().map(FindingRecord::id).toList(),
-                    members.stream().mapToInt(finding -> finding.faults().size()).min().orElseThrow(),
+                    members.stream()
+                            .mapToInt(finding -> finding.faults().size())
+                            .min()
+                            .orElseThrow(),
                     affectedCount,
                     (double) affectedCount / requestCount,
                     members.stream().allMatch(isAccepted)));

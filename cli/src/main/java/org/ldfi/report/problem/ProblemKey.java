@@ -35,7 +35,9 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
         } else if (mechanism.equals(FailurePath.NO_ATTEMPT_SUCCEEDED) || mechanism.startsWith(FailurePath.WAITED_FOR)) {
             return ofCalls(service);
         } else if (mechanism.startsWith(FailurePath.COUNT_AT_LEAST) || mechanism.startsWith(FailurePath.COUNT_BELOW)) {
-            String relation = mechanism.startsWith(FailurePath.COUNT_BELOW) ? FailurePath.COUNT_BELOW : FailurePath.COUNT_AT_LEAST;
+            String relation = mechanism.startsWith(FailurePath.COUNT_BELOW)
+                    ? FailurePath.COUNT_BELOW
+                    : FailurePath.COUNT_AT_LEAST;
             return new ProblemKey(ProblemKind.WRONG_COUNT, "", subject, relation);
         } else if (mechanism.equals(FailurePath.LIMIT_REACHED)) {
             return new ProblemKey(ProblemKind.COUNTER_LIMIT, "", subject, "");
@@ -43,10 +45,15 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
             return new ProblemKey(ProblemKind.MISSED_DEADLINE, service, subject, "");
         } else if (mechanism.startsWith(FailurePath.RETURNED)) {
             String result = mechanism.substring(FailurePath.RETURNED.length());
-            return new ProblemKey(result.equals("invalid") ? ProblemKind.WRONG_ANSWER : ProblemKind.FAILING_STEP, service, subject, result);
+            return new ProblemKey(
+                    result.equals("invalid") ? ProblemKind.WRONG_ANSWER : ProblemKind.FAILING_STEP,
+                    service,
+                    subject,
+                    result);
         }
         boolean isClean = CLEAN_FAILURE.matcher(mechanism).lookingAt() || isHang(mechanism);
-        return new ProblemKey(isClean ? ProblemKind.UNTRACED_FAILURE : ProblemKind.FAILED_CHECK, service, "", mechanism);
+        return new ProblemKey(
+                isClean ? ProblemKind.UNTRACED_FAILURE : ProblemKind.FAILED_CHECK, service, "", mechanism);
     }
 
     static ProblemKey ofCalls(String service) {
@@ -61,7 +68,9 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
         if (!CLEAN_FAILURE.matcher(effect).lookingAt()) {
             return new ProblemKey(ProblemKind.FAILED_CHECK, service, call, effect);
         }
-        return effect.contains("; only one replica of ") ? new ProblemKey(ProblemKind.NO_FAILOVER, service, "", "") : ofCalls(service);
+        return effect.contains("; only one replica of ")
+                ? new ProblemKey(ProblemKind.NO_FAILOVER, service, "", "")
+                : ofCalls(service);
     }
 
     private static boolean isHang(String effect) {

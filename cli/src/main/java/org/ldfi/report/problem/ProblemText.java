@@ -33,19 +33,25 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
         String service = getServiceName();
         String reason = ResultText.describeReason(findings.get(0).reason());
         return switch (key.kind()) {
-            case WRONG_COUNT -> "Counter " + key.subject() + (isBelowMinimum() ? " ends below its minimum" : " ends above its maximum");
+            case WRONG_COUNT ->
+                "Counter " + key.subject() + (isBelowMinimum() ? " ends below its minimum" : " ends above its maximum");
             case WRONG_ANSWER -> "A wrong answer of " + service + " passes for a right one";
             case FAILED_CHECK -> "A check fails: " + reason;
             case PROCESS_EXIT -> "A process exits: " + reason;
             case MISSING_TIMEOUT -> "The request hangs while " + service + " waits for " + summarizeCalls();
             case NO_FAILOVER -> "Only one replica gets " + summarizeCalls() + " from " + service;
-            case UNHANDLED_CALLS -> "The request fails when " + summarizeCalls() + " of " + service
-                    + (listCalls(finding -> !isLateAnswer(finding)).isEmpty() ? " is answered too late" : " fails");
+            case UNHANDLED_CALLS ->
+                "The request fails when " + summarizeCalls() + " of " + service
+                        + (listCalls(finding -> !isLateAnswer(finding)).isEmpty() ? " is answered too late" : " fails");
             case COUNTER_LIMIT -> "The retry budget or circuit breaker " + key.subject() + " stops a required call";
             case MISSED_DEADLINE -> "Step " + key.subject() + " of " + service + " misses its deadline";
-            case FAILING_STEP -> "The request fails when " + describeStep() + " of " + service + " returns " + key.detail();
+            case FAILING_STEP ->
+                "The request fails when " + describeStep() + " of " + service + " returns " + key.detail();
             case UNTRACED_FAILURE -> "The request fails, and no traced call shows why: " + reason;
-            case MISSING_EVIDENCE -> isLostExport() ? "Traces are lost when the call " + key.subject() + " fails" : "A run cannot be judged: " + reason;
+            case MISSING_EVIDENCE ->
+                isLostExport()
+                        ? "Traces are lost when the call " + key.subject() + " fails"
+                        : "A run cannot be judged: " + reason;
         };
     }
 
@@ -53,25 +59,37 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
         String location = "In " + getServiceName() + ", ";
         return switch (key.kind()) {
             case WRONG_COUNT -> describeCountChange();
-            case WRONG_ANSWER -> location + "let " + describeStep() + " return a degraded answer where it now returns an invalid one.";
+            case WRONG_ANSWER ->
+                location + "let " + describeStep() + " return a degraded answer where it now returns an invalid one.";
             case FAILED_CHECK -> describeCheckChange(location);
             case PROCESS_EXIT -> "Catch the error that ends the process when " + describeFirstFaults() + ".";
             case MISSING_TIMEOUT -> location + "set a timeout on " + formatCalls(listCalls(finding -> true)) + ".";
             case NO_FAILOVER -> location + "retry " + formatCalls(listCalls(finding -> true)) + " on another replica.";
             case UNHANDLED_CALLS -> location + describeCallChanges();
-            case COUNTER_LIMIT -> "Raise the limit of " + key.subject() + ", or give each call that shares it a counter of its own.";
-            case MISSED_DEADLINE -> location + "raise the deadline of " + key.subject() + " above the timeouts and retries within it, or shorten those.";
-            case FAILING_STEP -> location + "let " + describeStep() + " fall back to a partial answer where it now returns " + key.detail() + ".";
+            case COUNTER_LIMIT ->
+                "Raise the limit of " + key.subject() + ", or give each call that shares it a counter of its own.";
+            case MISSED_DEADLINE ->
+                location + "raise the deadline of " + key.subject()
+                        + " above the timeouts and retries within it, or shorten those.";
+            case FAILING_STEP ->
+                location + "let " + describeStep() + " fall back to a partial answer where it now returns "
+                        + key.detail() + ".";
             case UNTRACED_FAILURE -> "Add a replica or a fallback for the case that " + describeFirstFaults() + ".";
-            case MISSING_EVIDENCE -> isLostExport() ? location + "give " + key.subject() + " more attempts on more replicas, or a fallback." : "Make the traces and the outcome arrive even when " + describeFirstFaults() + ".";
+            case MISSING_EVIDENCE ->
+                isLostExport()
+                        ? location + "give " + key.subject() + " more attempts on more replicas, or a fallback."
+                        : "Make the traces and the outcome arrive even when " + describeFirstFaults() + ".";
         };
     }
 
     private String describeCountChange() {
-        String location = countingServices.isEmpty() ? "" : " in " + WordLists.joinWords(List.copyOf(countingServices), "and");
+        String location =
+                countingServices.isEmpty() ? "" : " in " + WordLists.joinWords(List.copyOf(countingServices), "and");
         return isBelowMinimum()
-                ? "Retry the call that adds to " + key.subject() + location + " until it succeeds, or fail the request without it."
-                : "Make the step that adds to " + key.subject() + location + " idempotent, so that a second attempt does not add again.";
+                ? "Retry the call that adds to " + key.subject() + location
+                        + " until it succeeds, or fail the request without it."
+                : "Make the step that adds to " + key.subject() + location
+                        + " idempotent, so that a second attempt does not add again.";
     }
 
     private String describeCheckChange(String location) {
@@ -79,23 +97,32 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
             return "Keep the checked state consistent when " + describeFirstFaults() + ".";
         }
         boolean hasLostResponse = findings.get(0).faults().faults().stream()
-                .anyMatch(fault -> fault.kind().isOnAttempt() && fault.kind() != FaultKind.DROP_REQUEST && fault.kind() != FaultKind.ERROR && fault.kind() != FaultKind.STATUS);
-        return location + (hasLostResponse
-                ? "allow for " + key.subject() + " taking effect although it seems to fail: retry it with an idempotency key, or undo it."
-                : "when " + key.subject() + " fails, retry it or undo the steps before it, and do not report success without it.");
+                .anyMatch(fault -> fault.kind().isOnAttempt()
+                        && fault.kind() != FaultKind.DROP_REQUEST
+                        && fault.kind() != FaultKind.ERROR
+                        && fault.kind() != FaultKind.STATUS);
+        return location
+                + (hasLostResponse
+                        ? "allow for " + key.subject()
+                                + " taking effect although it seems to fail: retry it with an idempotency key, or undo it."
+                        : "when " + key.subject()
+                                + " fails, retry it or undo the steps before it, and do not report success without it.");
     }
 
     private String describeCallChanges() {
         List<String> failedCalls = listCalls(finding -> !isLateAnswer(finding));
-        List<String> lateCalls = listCalls(finding -> !failedCalls.contains(finding.cause().subject()));
+        List<String> lateCalls =
+                listCalls(finding -> !failedCalls.contains(finding.cause().subject()));
         List<String> clauses = new ArrayList<>();
         if (!failedCalls.isEmpty()) {
-            clauses.add(isClient()
-                    ? "retry " + formatCalls(failedCalls) + " on another replica, or fall back"
-                    : "add a fallback or a degraded answer for " + formatCalls(failedCalls));
+            clauses.add(
+                    isClient()
+                            ? "retry " + formatCalls(failedCalls) + " on another replica, or fall back"
+                            : "add a fallback or a degraded answer for " + formatCalls(failedCalls));
         }
         if (!lateCalls.isEmpty()) {
-            clauses.add("raise the timeout of " + formatCalls(lateCalls) + " above the time that the callee may wait for its own calls");
+            clauses.add("raise the timeout of " + formatCalls(lateCalls)
+                    + " above the time that the callee may wait for its own calls");
         }
         List<String> coveredServices = findings.stream()
                 .map(finding -> finding.cause().service())
@@ -104,7 +131,9 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
                 .sorted()
                 .toList();
         return String.join(", and ", clauses) + "."
-                + (coveredServices.isEmpty() ? "" : " That also covers the calls of " + WordLists.joinWords(coveredServices, "and") + ".");
+                + (coveredServices.isEmpty()
+                        ? ""
+                        : " That also covers the calls of " + WordLists.joinWords(coveredServices, "and") + ".");
     }
 
     /** Returns the calls of the problem's own service that have a finding which {@code filter} accepts. */
@@ -121,7 +150,9 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
 
     private String summarizeCalls() {
         List<String> calls = listCalls(finding -> true);
-        return calls.size() > MAX_TITLE_NAME_COUNT ? "any of " + formatCount(calls.size(), "call") : "the call " + WordLists.joinWords(calls, "or");
+        return calls.size() > MAX_TITLE_NAME_COUNT
+                ? "any of " + formatCount(calls.size(), "call")
+                : "the call " + WordLists.joinWords(calls, "or");
     }
 
     private static String formatCalls(List<String> calls) {

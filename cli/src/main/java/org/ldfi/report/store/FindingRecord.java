@@ -43,7 +43,20 @@ public record FindingRecord(
 
     /** Returns this finding with the failure that a later run of its experiment gave. */
     public FindingRecord withFailure(String newReason, String newEvidenceDigest) {
-        return new FindingRecord(id, kind, newReason, cause, faults, seed, request, requestIndex, faultSetCount, affectedRequestCount, requestShare, newEvidenceDigest, replay);
+        return new FindingRecord(
+                id,
+                kind,
+                newReason,
+                cause,
+                faults,
+                seed,
+                request,
+                requestIndex,
+                faultSetCount,
+                affectedRequestCount,
+                requestShare,
+                newEvidenceDigest,
+                replay);
     }
 
     public Experiment toExperiment() {

@@ -19,7 +19,8 @@ import org.ldfi.model.TargetException;
  * @param isEmulated whether a run takes milliseconds and has no side effects, so that a report may run what it likes
  * @param modelCalls gives every call of the target if its model is known, and otherwise none
  */
-public record TraceSource(Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated, Supplier<List<CallSite>> modelCalls) {
+public record TraceSource(
+        Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated, Supplier<List<CallSite>> modelCalls) {
     /** Returns a source that runs each experiment in a fresh target. */
     public static TraceSource ofTargets(Supplier<Target> opener, int concurrency, boolean isEmulated) {
         return new TraceSource(experiment -> runExperiment(opener, experiment), concurrency, isEmulated, List::of);
@@ -37,7 +38,8 @@ public record TraceSource(Function<Experiment, Trace> fetcher, int concurrency, 
                         .map(evidence -> Trace.of(experiment, evidence))
                         .orElseGet(() -> fetcher.apply(experiment)),
                 concurrency,
-                isEmulated, modelCalls);
+                isEmulated,
+                modelCalls);
     }
 
     public TraceSource withModelCalls(Supplier<List<CallSite>> newModelCalls) {

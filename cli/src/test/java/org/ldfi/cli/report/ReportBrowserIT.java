@@ -63,7 +63,8 @@ class ReportBrowserIT extends BrowserTestBase {
 
         browser.findElement(".masthead a[href='#terms']").sendKeys(Keys.ENTER);
 
-        assertThat(browser.evaluateExpression("document.activeElement.textContent")).isEqualTo("Terms");
+        assertThat(browser.evaluateExpression("document.activeElement.textContent"))
+                .isEqualTo("Terms");
         assertThat(browser.getText("#terms")).contains("Missing evidence", "drop-response", "outage");
     }
 
@@ -71,7 +72,8 @@ class ReportBrowserIT extends BrowserTestBase {
     void everyKindOfFaultIsExplained() {
         browser.openReport(run.path(), DESKTOP_WIDTH, "");
 
-        assertThat(FaultKind.values()).allMatch(kind -> browser.evaluateExpression("describeFaultKind('" + kind.getLabel() + "')") != null);
+        assertThat(FaultKind.values())
+                .allMatch(kind -> browser.evaluateExpression("describeFaultKind('" + kind.getLabel() + "')") != null);
     }
 
     @Test
@@ -128,7 +130,8 @@ class ReportBrowserIT extends BrowserTestBase {
         browser.openReport(run.path(), DESKTOP_WIDTH, "");
         String listRows = "[...document.querySelectorAll('.hardening tbody tr:not([hidden])')]"
                 + ".map(row => Math.max(0, ...[...row.querySelectorAll('summary')].map(cell => parseInt(cell.textContent))))";
-        List<Long> removedCounts = ((List<?>) browser.evaluateExpression(listRows)).stream().map(Long.class::cast).toList();
+        List<Long> removedCounts = ((List<?>) browser.evaluateExpression(listRows))
+                .stream().map(Long.class::cast).toList();
         assertThat(removedCounts).startsWith(2L).isSortedAccordingTo(Comparator.reverseOrder());
         assertThat((List<?>) browser.evaluateExpression(listRows)).hasSize(10);
 

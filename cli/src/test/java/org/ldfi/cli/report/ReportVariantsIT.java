@@ -57,16 +57,21 @@ class ReportVariantsIT extends BrowserTestBase {
 
     /** Runs a chain of 12 services, each with a problem of its own, and then again with the first problem accepted. */
     private static void runManyProblems(Campaigns campaigns) {
-        StringBuilder mesh = new StringBuilder("version: 1\nentry: {call: s0.get}\nservices:\n  db: {endpoints: {get: {}}}\n");
+        StringBuilder mesh =
+                new StringBuilder("version: 1\nentry: {call: s0.get}\nservices:\n  db: {endpoints: {get: {}}}\n");
         for (int index = 0; index < 12; index++) {
-            mesh.append("  s%d: {endpoints: {get: {steps: [{call: db.get, name: own, timeout_ms: 5}, {call: %s.get, timeout_ms: %d}]}}}\n"
-                    .formatted(index, index == 11 ? "db" : "s" + (index + 1), 900 - 50 * index));
+            mesh.append(
+                    "  s%d: {endpoints: {get: {steps: [{call: db.get, name: own, timeout_ms: 5}, {call: %s.get, timeout_ms: %d}]}}}\n"
+                            .formatted(index, index == 11 ? "db" : "s" + (index + 1), 900 - 50 * index));
         }
         Run first = campaigns.runMesh("many", mesh.toString(), "--max-faults=1");
         manyProblems = first.readProblems();
-        Path file = campaigns.writeFile("accepted.yaml",
-                "version: 1\naccepted: [{id: %s, reason: known, owner: a, expires: 2999-01-01}]".formatted(manyProblems.get(0).id()));
-        campaigns.runMesh("accepted", mesh.toString(), "--max-faults=1", "--baseline", first.path(), "--accepted", file);
+        Path file = campaigns.writeFile(
+                "known.yaml",
+                "version: 1\naccepted: [{id: %s, reason: known, owner: a, expires: 2999-01-01}]"
+                        .formatted(manyProblems.get(0).id()));
+        campaigns.runMesh(
+                "accepted", mesh.toString(), "--max-faults=1", "--baseline", first.path(), "--accepted", file);
     }
 
     @Test
@@ -75,9 +80,11 @@ class ReportVariantsIT extends BrowserTestBase {
         String lastAnchor = "#finding-" + manyProblems.get(12).findingIds().get(0);
 
         assertThat(manyProblems.subList(0, 10)).allMatch(problem -> browser.isOnScreen("#problem-" + problem.id()));
-        assertThat(browser.findElement("#problem-" + manyProblems.get(10).id()).isDisplayed()).isFalse();
+        assertThat(browser.findElement("#problem-" + manyProblems.get(10).id()).isDisplayed())
+                .isFalse();
         browser.clickElement("#problems footer button");
-        assertThat(browser.findElement("#problem-" + manyProblems.get(12).id()).isDisplayed()).isTrue();
+        assertThat(browser.findElement("#problem-" + manyProblems.get(12).id()).isDisplayed())
+                .isTrue();
 
         browser.openReport(root.resolve("many"), PHONE_WIDTH, lastAnchor);
         assertThat(browser.isOnScreen(lastAnchor)).isTrue();
@@ -86,7 +93,9 @@ class ReportVariantsIT extends BrowserTestBase {
     @Test
     void anAcceptedFindingIsCountedOnce() {
         browser.openReport(root.resolve("accepted"), DESKTOP_WIDTH, "");
-        int findingCount = manyProblems.stream().mapToInt(problem -> problem.findingIds().size()).sum();
+        int findingCount = manyProblems.stream()
+                .mapToInt(problem -> problem.findingIds().size())
+                .sum();
         int acceptedCount = manyProblems.get(0).findingIds().size();
 
         assertThat(browser.getText(".statistics").replace('\n', ' '))

@@ -27,7 +27,9 @@ class ProblemKeyTest {
             deadline exceeded                                                                   | MISSED_DEADLINE
             """)
     void theMechanismDecidesTheKind(String mechanism, ProblemKind expectedKind) {
-        assertThat(ProblemKey.of(new Cause(Outcome.VIOLATION, "shop", "bank.pay", mechanism)).kind()).isEqualTo(expectedKind);
+        assertThat(ProblemKey.of(new Cause(Outcome.VIOLATION, "shop", "bank.pay", mechanism))
+                        .kind())
+                .isEqualTo(expectedKind);
     }
 
     /** Files of accepted findings hold these ids. */

@@ -138,7 +138,8 @@ public final class FailingSetDiagram {
         int[] sizesAbove = new int[sizesBelow.length];
         sizesBelow[EMPTY + offset] = Integer.MAX_VALUE;
         for (int node = 0; node < nodes.getNodeCount(); node++) {
-            sizesBelow[node + offset] = Math.min(sizesBelow[nodes.getLow(node) + offset], 1 + sizesBelow[nodes.getHigh(node) + offset]);
+            sizesBelow[node + offset] =
+                    Math.min(sizesBelow[nodes.getLow(node) + offset], 1 + sizesBelow[nodes.getHigh(node) + offset]);
         }
         Arrays.fill(sizesAbove, Integer.MAX_VALUE);
         sizesAbove[root + offset] = 0;

@@ -142,14 +142,16 @@ class FailingSetDiagramTest {
                             .toList());
             assertThat(sample.builder.containsSubset(superset, label -> label.matchesRequest(1, 0)))
                     .isEqualTo(diagram.findSubsets(superset).stream().anyMatch(set -> set.matchesRequest(1, 0)));
-            assertThat(diagram.countSetsWithout(fault::equals)).isEqualTo(sets.stream()
-                    .filter(set -> !set.faults().contains(fault))
-                    .collect(Collectors.groupingBy(FailingSet::findingId, Collectors.counting())));
-            assertThat(diagram.findSmallestSizes().get(fault)).isEqualTo(sets.stream()
-                    .filter(set -> set.faults().contains(fault))
-                    .map(set -> set.faults().size())
-                    .min(Integer::compare)
-                    .orElse(null));
+            assertThat(diagram.countSetsWithout(fault::equals))
+                    .isEqualTo(sets.stream()
+                            .filter(set -> !set.faults().contains(fault))
+                            .collect(Collectors.groupingBy(FailingSet::findingId, Collectors.counting())));
+            assertThat(diagram.findSmallestSizes().get(fault))
+                    .isEqualTo(sets.stream()
+                            .filter(set -> set.faults().contains(fault))
+                            .map(set -> set.faults().size())
+                            .min(Integer::compare)
+                            .orElse(null));
             assertThat(sets).containsAll(smallestSets);
             sets.stream()
                     .collect(Collectors.groupingBy(FailingSet::toLabel))
