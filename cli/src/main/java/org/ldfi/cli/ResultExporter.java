@@ -40,6 +40,7 @@ final class ResultExporter {
     private final SearchOptions options;
     private final String targetSpec;
     private final Path path;
+    private final RemainingWork remainingWork;
 
     private long injectedExperimentCount;
     private long auditedSetCount;
@@ -49,6 +50,7 @@ final class ResultExporter {
     private ResultExporter(CampaignStatus status, CampaignDirectoryWriter writer) {
         this.status = status;
         this.summary = status.getSummary();
+        this.remainingWork = new RemainingWork(summary);
         this.options = writer.getManifest().options();
         this.targetSpec = writer.getManifest().targetSpec();
         this.path = writer.getDirectory().getPath();
@@ -85,6 +87,7 @@ final class ResultExporter {
         Experiment experiment = counted.experiment();
         Judgement judgement = counted.judgement();
         injectedExperimentCount += experiment.faults().size() > 0 ? 1 : 0;
+        remainingWork.countExperiment(experiment);
         auditedSetCount += counted.purpose() == Purpose.AUDIT ? 1 : 0;
         return new ExperimentRecord(
                 experiment.seed(),
@@ -117,6 +120,9 @@ final class ResultExporter {
         List<String> notices = new ArrayList<>(status.getNoticesList());
         if (!summary.getStopMessage().isEmpty() && !notices.contains(summary.getStopMessage())) {
             notices.add(summary.getStopMessage());
+        }
+        if (verdict == Verdict.INCOMPLETE && scope.search().equals("whole-run")) {
+            notices.addAll(remainingWork.listNotices(options.maxFaults()));
         }
         return new CampaignResult(
                 verdict,

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,13 @@ public final class InjectionPoints {
     /** Returns the points of {@code kinds} that {@code isInScope} accepts, in breadth-first order. */
     public static Set<Fault> collectPoints(TraceNode root, Collection<FaultKind> kinds, Predicate<Fault> isInScope) {
         Set<Fault> points = new LinkedHashSet<>();
+        visitPoints(root, kinds, (attempt, point) -> points.add(point));
+        points.removeIf(isInScope.negate());
+        return points;
+    }
+
+    /** Calls {@code visitor} with each attempt under {@code root} and each of its points, in breadth-first order. */
+    public static void visitPoints(TraceNode root, Collection<FaultKind> kinds, BiConsumer<TraceNode, Fault> visitor) {
         Deque<Visit> queue = new ArrayDeque<>();
         queue.add(new Visit(root, "", null));
         while (!queue.isEmpty()) {
@@ -49,7 +57,8 @@ public final class InjectionPoints {
             if (visit.node().getKind() instanceof SpanKind.Rpc rpc) {
                 String path = pathPrefix + visit.node().getName();
                 for (FaultKind kind : kinds) {
-                    visitSubjects(kind, visit, rpc, path, subject -> points.add(new Fault(kind, subject)));
+                    visitSubjects(
+                            kind, visit, rpc, path, subject -> visitor.accept(visit.node(), new Fault(kind, subject)));
                 }
                 pathPrefix = path + "/";
                 instance = rpc.instance();
@@ -58,8 +67,6 @@ public final class InjectionPoints {
                 queue.add(new Visit(child, pathPrefix, instance));
             }
         }
-        points.removeIf(isInScope.negate());
-        return points;
     }
 
     private static void visitSubjects(

@@ -1,5 +1,7 @@
 package org.ldfi.model;
 
+import java.util.regex.Pattern;
+
 /** The span results that the target protocol defines. All other results are uninterpreted strings. */
 public final class Results {
     public static final String PASS = "pass";
@@ -26,5 +28,12 @@ public final class Results {
     /** The result of a real handler whose connection or stream closed before the end of its response. */
     public static final String CLOSED = "closed";
 
+    private static final Pattern NORMAL = Pattern.compile("ok|pass|true|false|[123][0-9][0-9]");
+
     private Results() {}
+
+    /** Returns whether {@code result} is a full success of the mesh format, a test's result, or an HTTP status below 400. */
+    public static boolean isNormal(String result) {
+        return result.equals(OK) || NORMAL.matcher(result).matches();
+    }
 }

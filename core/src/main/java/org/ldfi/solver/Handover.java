@@ -5,6 +5,9 @@ public sealed interface Handover {
     /** The guarded search got evidence that is not structured. */
     record PlainEvidence() implements Handover {}
 
+    /** The finder that ran before the inferred search has stopped giving findings. */
+    record IdleFinder() implements Handover {}
+
     /** The evidence contradicts the target's promises, and does not show which of them is false. */
     record BrokenPromise(String reason) implements Handover {}
 

@@ -25,9 +25,14 @@ public final class SearchPlanner {
      *
      * @param trustsAttributes whether it may rely on the target's {@code attributes_traced}
      * @param notice why the user does not get the search that the options prefer, or null
+     * @param precedesInference whether it runs only for its finder, since inference gives its findings last
      */
     public record Choice(
-            Mode mode, boolean trustsAttributes, @Nullable String notice) {
+            Mode mode, boolean trustsAttributes, @Nullable String notice, boolean precedesInference) {
+        private Choice(Mode mode, boolean trustsAttributes, @Nullable String notice) {
+            this(mode, trustsAttributes, notice, false);
+        }
+
         private static Choice of(Mode mode) {
             return new Choice(mode, true, null);
         }
@@ -76,7 +81,12 @@ public final class SearchPlanner {
         return Optional.ofNullable(profile)
                 .map(known -> known.evidenceKind() == EvidenceKind.STRUCTURED
                         ? Choice.ofWholeRun(NOT_STRUCTURED)
-                        : chooseSearch(known));
+                        : chooseSearch(known))
+                .map(choice -> choice.mode() == Mode.INFERRED
+                                && options.mode() != Mode.INFERRED
+                                && handover instanceof Handover.PlainEvidence
+                        ? new Choice(Mode.WHOLE_RUN, true, null, true)
+                        : choice);
     }
 
     /** Returns a rough number of the experiments that inference needs for one seed. */

@@ -29,7 +29,8 @@ final class Strategies {
             StrategyContext context) {
         return switch (choice.mode()) {
             case GUARDED -> new GuardedStrategy(options, context);
-            case WHOLE_RUN -> new WholeRunStrategy(options, context, choice.trustsAttributes());
+            case WHOLE_RUN ->
+                new WholeRunStrategy(options, context, choice.trustsAttributes(), choice.precedesInference());
             case INFERRED -> new InferredStrategy(options, Objects.requireNonNull(profile), context);
         };
     }

@@ -112,6 +112,23 @@ public final class OracleAnswers {
         }
     }
 
+    /** Throws an {@link AssertionError} if the search lists a set, of any size, that the oracle does not. */
+    public void assertMinimalSets(Search search) {
+        for (long seed : options.seeds()) {
+            for (int index = 0; index < options.requests().size(); index++) {
+                List<FaultSet> extraSets = subtractSets(
+                        search.streamFailingSets(seed, index)
+                                .map(FailingSet::faults)
+                                .toList(),
+                        setsByScope.get(new Scope(seed, options.requests().get(index))));
+                if (!extraSets.isEmpty()) {
+                    throw new AssertionError(
+                            "not minimal for seed " + seed + " and request " + index + ": " + extraSets);
+                }
+            }
+        }
+    }
+
     private static List<FaultSet> subtractSets(List<FaultSet> sets, List<FaultSet> removed) {
         Set<FaultSet> removedSets = new HashSet<>(removed);
         return sets.stream()

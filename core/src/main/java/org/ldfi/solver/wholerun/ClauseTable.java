@@ -40,9 +40,7 @@ final class ClauseTable {
     /** Returns the id of the observation's clause. With {@code mayPublish}, the run may become a reference. */
     int internClause(WholeRunObservation observation, ReferenceKey key, boolean mayPublish) {
         int referenceId = observation.getReference();
-        BitSet reached = (BitSet) references.get(referenceId).clone();
-        observation.getToggledPointsList().forEach(reached::flip);
-        observation.getNewPointsList().forEach(faultId -> reached.set(points.internValue(Fault.parse(faultId))));
+        BitSet reached = decodePoints(observation);
         BitSet difference = (BitSet) reached.clone();
         difference.xor(references.get(referenceId));
         boolean isDistant = referenceId == 0 || difference.cardinality() > MAX_DIFFERENCE_SIZE;
@@ -58,6 +56,11 @@ final class ClauseTable {
             pointCounts.add(reached.cardinality());
         }
         return clauseId;
+    }
+
+    /** Returns the points that the observed run reached, in the order of their numbers. */
+    List<Fault> listPoints(WholeRunObservation observation) {
+        return decodePoints(observation).stream().mapToObj(points::getValue).toList();
     }
 
     boolean containsPoint(int clauseId, int point) {
@@ -80,6 +83,13 @@ final class ClauseTable {
 
     FaultSet toFaultSet(int[] set) {
         return new FaultSet(Arrays.stream(set).mapToObj(points::getValue).toList());
+    }
+
+    private BitSet decodePoints(WholeRunObservation observation) {
+        BitSet reached = (BitSet) references.get(observation.getReference()).clone();
+        observation.getToggledPointsList().forEach(reached::flip);
+        observation.getNewPointsList().forEach(faultId -> reached.set(points.internValue(Fault.parse(faultId))));
+        return reached;
     }
 
     private int publishReference(ReferenceKey key, BitSet reached) {

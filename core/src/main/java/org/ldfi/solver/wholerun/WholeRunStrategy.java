@@ -1,102 +1,97 @@
 package org.ldfi.solver.wholerun;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
-import org.ldfi.model.SpanKind;
-import org.ldfi.solver.Purpose;
+import org.ldfi.solver.Handover;
 import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Strategy;
 import org.ldfi.solver.StrategyContext;
+import org.ldfi.solver.finder.Finder;
+import org.ldfi.solver.proto.WholeRunDelta;
 import org.ldfi.solver.proto.WholeRunObservation;
-import org.ldfi.solver.wholerun.RequestClass.PendingCandidate;
 import org.ldfi.solver.wholerun.RequestClass.Result;
 
-/** Runs every candidate that no whole-run clause settles: one size at a time, for each class of requests. */
+/**
+ * Completes sizes with the {@link SizeEnumerator}. While that has far to go on plain evidence, the {@link Finder} runs beside
+ * it, and reports failing sets of any size.
+ */
 public final class WholeRunStrategy implements Strategy {
-    private static final int MIN_WINDOW_SIZE = 4096;
-    private static final int WINDOW_SIZE_PER_WORKER = 64;
+    /** The finder needs about this many runs to be of use, so it does not delay a size that has fewer left. */
+    private static final int MIN_PENDING_SET_COUNT = 300;
+    /** With more sets of k faults than this, the finder also runs beside the smaller sizes. */
+    private static final double MIN_FINAL_SET_COUNT = 20_000;
+    /** The enumerator's runs for each of the finder's: a fifth of all runs while findings arrive, and then two thirds. */
+    private static final double PRODUCTIVE_RUN_RATIO = 0.25;
 
-    /** A candidate whose results may now suffice to settle it. */
-    private record Check(RequestClass requestClass, PendingCandidate candidate) {}
+    private static final double UNPRODUCTIVE_RUN_RATIO = 2;
 
     private final SearchOptions options;
     private final StrategyContext context;
-    private final boolean trustsAttributes;
-    private final int windowSize;
-    private final RequestGroups groups;
-    private final BitSet allGroups = new BitSet();
+    private final boolean endsWithFinder;
     private final ClauseTable clauses;
-    private final List<RequestClass> classes = new ArrayList<>();
-    private final Map<Long, RequestClass[]> classesBySeedAndGroup = new HashMap<>();
-    private final Deque<Check> checks = new ArrayDeque<>();
-    /** The classes common to all seeds, or null after a split. Every progress report reads them. */
-    private @Nullable List<BitSet> commonClasses;
+    private final RunShare runs;
+    private final SizeEnumerator enumerator;
+    private final Finder finder;
+    private final Set<Long> publishedKeys = new HashSet<>();
 
-    private int currentSize;
-    /** The classes before this index have generated all their candidates of the current size. */
-    private int generatingClassIndex;
-
-    private int pendingCount;
-    private int lastRound;
-
-    /** Without {@code trustsAttributes}, the target's {@code attributes_traced} is ignored. */
-    public WholeRunStrategy(SearchOptions options, StrategyContext context, boolean trustsAttributes) {
+    /**
+     * Creates the strategy.
+     *
+     * @param trustsAttributes whether to rely on the target's {@code attributes_traced}
+     * @param endsWithFinder whether to hand over as soon as the finder stops giving findings
+     */
+    public WholeRunStrategy(
+            SearchOptions options, StrategyContext context, boolean trustsAttributes, boolean endsWithFinder) {
+        this.endsWithFinder = endsWithFinder;
         this.options = options;
         this.context = context;
-        this.trustsAttributes = trustsAttributes;
-        this.windowSize = Math.max(MIN_WINDOW_SIZE, WINDOW_SIZE_PER_WORKER * options.workerCount());
-        this.groups = new RequestGroups(options);
-        this.clauses = new ClauseTable(context);
-        allGroups.set(0, groups.getGroupCount());
+        RequestGroups groups = new RequestGroups(options);
+        clauses = new ClauseTable(context);
+        runs = new RunShare(context);
+        enumerator = new SizeEnumerator(options, groups, clauses, runs, this::reportFailingSet, trustsAttributes);
+        finder = new Finder(options, context, groups, this::reportFailingSet);
     }
 
     @Override
     public void start() {
-        for (long seed : options.seeds().stream().distinct().toList()) {
-            CandidateGenerator generator = new CandidateGenerator(clauses, options.maxFaults(), options.maxCrashes());
-            RequestClass requestClass = new RequestClass(seed, allGroups, groups, generator);
-            RequestClass[] classesByGroup = new RequestClass[groups.getGroupCount()];
-            Arrays.fill(classesByGroup, requestClass);
-            classesBySeedAndGroup.put(seed, classesByGroup);
-            classes.add(requestClass);
-            addCandidate(requestClass, new int[0]);
-        }
-        advanceSearch();
+        enumerator.start();
+        runs.releaseAllRuns();
     }
 
     @Override
     public void acceptResult(
             Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs) {
-        int group = groups.findGroup(experiment.request());
-        RequestClass requestClass = getClassesByGroup(experiment.seed())[group];
-        PendingCandidate candidate = requestClass.pendingCandidates.get(experiment.faults());
-        if (candidate != null) {
-            lastRound = Math.max(lastRound, round);
-            WholeRunObservation parsed = SolverCodec.parseMessage(WholeRunObservation.parser(), observation);
-            candidate.resultsByGroup().put(group, new Result(judgement, parsed));
-            if (group == requestClass.getFirstGroup() || hasAllResults(requestClass, candidate)) {
-                checks.add(new Check(requestClass, candidate));
-                advanceSearch();
-            }
+        WholeRunObservation parsed = SolverCodec.parseMessage(WholeRunObservation.parser(), observation);
+        if (parsed.hasFinder() && experiment.faults().size() == 0 && judgement.outcome() == Outcome.PASS) {
+            publishKeys(parsed.getFinder().getNewAttemptKeysList());
+            finder.addRequest(experiment, clauses.listPoints(parsed));
+        }
+        if (experiment.faults().size() <= options.maxFaults()) {
+            enumerator.acceptResult(experiment, new Result(judgement, parsed), round);
+        }
+        if (finder.acceptResult(experiment, judgement, parsed.getFinder(), round)) {
+            runs.releaseRuns(finder.isProductive() ? PRODUCTIVE_RUN_RATIO : UNPRODUCTIVE_RUN_RATIO);
+        }
+        if (needsFinder() && (finder.isProductive() || !endsWithFinder)) {
+            finder.startTrials();
+        }
+        if (finder.hasOpenRun()) {
+            return;
+        }
+        if (endsWithFinder) {
+            context.requestHandover(new Handover.IdleFinder());
+        } else {
+            runs.releaseAllRuns();
         }
     }
 
@@ -107,207 +102,50 @@ public final class WholeRunStrategy implements Strategy {
 
     @Override
     public int getCompleteSize() {
-        return currentSize - 1;
+        // The successor starts from the smallest size, and progress must not fall.
+        return endsWithFinder ? -1 : enumerator.getCompleteSize();
     }
 
-    /** Two requests are in one class if they are under every seed. */
     @Override
     public List<BitSet> getRequestClasses() {
-        if (commonClasses == null) {
-            commonClasses = computeCommonClasses();
-        }
-        return commonClasses;
+        return enumerator.getRequestClasses();
     }
 
-    private List<BitSet> computeCommonClasses() {
-        return partitionGroups(
-                        allGroups,
-                        group -> classesBySeedAndGroup.values().stream()
-                                .map(classesByGroup -> classesByGroup[group].getFirstGroup())
-                                .toList())
-                .stream()
-                .map(groups::expandGroups)
-                .toList();
-    }
-
-    /** The candidates that are not yet generated are estimated from the number of (parent, point) pairs. */
     @Override
     public long getPendingCandidateCount() {
-        long pairCount = classes.stream()
-                .mapToLong(each -> each.generator.getRemainingPairCount())
-                .sum();
-        return pendingCount + pairCount / Math.max(1, currentSize);
+        return enumerator.getPendingCandidateCount();
     }
 
     @Override
     public List<String> getPromises() {
-        List<String> promises = new ArrayList<>(List.of("determinism"));
-        if (classes.stream().anyMatch(each -> each.getGroups().cardinality() > 1)) {
-            promises.add("attributes_traced");
-        }
-        if (!options.classBy().isEmpty()) {
-            promises.add("class_by");
-        }
-        return promises;
+        return enumerator.getPromises();
     }
 
-    /** Settles what the results allow, refills the window, and starts the next size when nothing is pending. */
-    private void advanceSearch() {
-        while (currentSize <= options.maxFaults()) {
-            if (!checks.isEmpty()) {
-                Check check = checks.remove();
-                checkCandidate(check.requestClass(), check.candidate());
-            } else if (pendingCount < windowSize && generatingClassIndex < classes.size()) {
-                RequestClass requestClass = classes.get(generatingClassIndex);
-                int[] set = requestClass.generator.findNextCandidate();
-                if (set == null) {
-                    generatingClassIndex++;
-                } else {
-                    addCandidate(requestClass, set);
-                }
-            } else if (pendingCount == 0) {
-                currentSize++;
-                generatingClassIndex = 0;
-                for (RequestClass requestClass : classes) {
-                    requestClass.generator.advanceSize();
-                    requestClass.round = lastRound + 1;
-                }
-            } else {
-                return;
-            }
+    private boolean needsFinder() {
+        int pointCount = finder.getMaxPointCount();
+        if (pointCount == 0) {
+            return false;
+        }
+        double finalSetCount = 1;
+        for (int size = 1; size <= options.maxFaults(); size++) {
+            finalSetCount *= (pointCount - size + 1.0) / size;
+        }
+        return (finalSetCount > MIN_FINAL_SET_COUNT && enumerator.getCompleteSize() < options.maxFaults() - 1)
+                || getPendingCandidateCount() > MIN_PENDING_SET_COUNT;
+    }
+
+    private void publishKeys(List<Long> keys) {
+        List<Long> newKeys = keys.stream().filter(publishedKeys::add).toList();
+        if (!newKeys.isEmpty()) {
+            context.publishDelta(WholeRunDelta.newBuilder()
+                    .addAllFaultFreeKeys(newKeys)
+                    .build()
+                    .toByteString());
         }
     }
 
-    private void addCandidate(RequestClass requestClass, int[] set) {
-        PendingCandidate candidate = new PendingCandidate(set, clauses.toFaultSet(set), new TreeMap<>());
-        requestClass.pendingCandidates.put(candidate.faults(), candidate);
-        pendingCount++;
-        checks.add(new Check(requestClass, candidate));
-    }
-
-    /** Requests the results that {@code candidate} lacks, or else settles it for the groups that share its run. */
-    private void checkCandidate(RequestClass requestClass, PendingCandidate candidate) {
-        if (!requestClass.pendingCandidates.containsKey(candidate.faults())
-                || !ensureResult(requestClass, candidate, requestClass.getFirstGroup(), requestClass.round)) {
-            return;
-        }
-        Result result = getResult(candidate, requestClass.getFirstGroup());
-        if (result.judgement().outcome() == Outcome.MISSING_EVIDENCE) {
-            // The lost spans may hold an attribute test, so the run stands for no other request.
-            requestClass.getGroups().stream()
-                    .forEach(group -> ensureResult(requestClass, candidate, group, requestClass.round + 1));
-            if (!hasAllResults(requestClass, candidate)) {
-                return;
-            }
-            splitClass(
-                    requestClass,
-                    group -> Optional.ofNullable(
-                            getResult(candidate, group).judgement().cause()));
-        } else if (requestClass.getGroups().cardinality() > 1) {
-            splitByAttributes(requestClass, result.observation());
-        }
-        settleCandidate(requestClass, candidate, result);
-    }
-
-    /** Returns whether {@code candidate} has a result for {@code group}; if not, one is or has been requested. */
-    private boolean ensureResult(RequestClass requestClass, PendingCandidate candidate, int group, int round) {
-        if (candidate.resultsByGroup().containsKey(group)) {
-            return true;
-        }
-        Experiment experiment = new Experiment(requestClass.seed, groups.getFirstRequest(group), candidate.faults());
-        // A result from before a fall-back has no usable observation, so it is reused only where none is needed.
-        Judgement counted = context.getJudgement(experiment);
-        if (counted != null && !needsObservation(requestClass, counted)) {
-            candidate.resultsByGroup().put(group, new Result(counted, WholeRunObservation.getDefaultInstance()));
-            return true;
-        }
-        context.requestExperiment(experiment, Purpose.CANDIDATE, currentSize, round);
-        return false;
-    }
-
-    private boolean needsObservation(RequestClass requestClass, Judgement judgement) {
-        return judgement.outcome() != Outcome.MISSING_EVIDENCE
-                && (requestClass.getGroups().cardinality() > 1 || isExtensible(judgement));
-    }
-
-    private boolean isExtensible(Judgement judgement) {
-        return judgement.outcome() == Outcome.PASS && currentSize < options.maxFaults();
-    }
-
-    private void splitByAttributes(RequestClass requestClass, WholeRunObservation observation) {
-        if (observation.getAttributesUntraced() || !trustsAttributes) {
-            splitClass(requestClass, group -> group);
-            return;
-        }
-        List<SpanKind.AttributeTest> newTests = observation.getAttributeTestsList().stream()
-                .map(test -> new SpanKind.AttributeTest(test.getKey(), List.copyOf(test.getValuesList())))
-                .filter(requestClass.agreedTests::add)
-                .toList();
-        if (!newTests.isEmpty()) {
-            splitClass(
-                    requestClass,
-                    group -> newTests.stream()
-                            .map(test -> test.matches(groups.getFirstRequest(group)))
-                            .toList());
-        }
-    }
-
-    /** Keeps the groups whose key equals the first group's, and moves those of each other key to a new class. */
-    private void splitClass(RequestClass requestClass, IntFunction<Object> getKey) {
-        List<BitSet> parts = partitionGroups(requestClass.getGroups(), getKey);
-        RequestClass[] classesByGroup = getClassesByGroup(requestClass.seed);
-        for (BitSet part : parts.subList(1, parts.size())) {
-            RequestClass other = requestClass.splitOff(part, groups);
-            classes.add(other);
-            part.stream().forEach(group -> classesByGroup[group] = other);
-            pendingCount += other.pendingCandidates.size();
-            other.pendingCandidates.values().forEach(candidate -> checks.add(new Check(other, candidate)));
-        }
-        if (parts.size() > 1) {
-            commonClasses = null;
-            // A candidate may have been waiting only for groups that have left.
-            requestClass
-                    .pendingCandidates
-                    .values()
-                    .forEach(candidate -> checks.add(new Check(requestClass, candidate)));
-        }
-    }
-
-    private void settleCandidate(RequestClass requestClass, PendingCandidate candidate, Result result) {
-        FaultSet faults = candidate.faults();
-        requestClass.pendingCandidates.remove(faults);
-        pendingCount--;
-        Judgement judgement = result.judgement();
-        if (judgement.cause() != null) {
-            requestClass.generator.addFailingSet(candidate.set());
-            context.reportFailingSet(
-                    requestClass.seed, requestClass.getRequests(), faults, judgement.cause(), requestClass.round);
-        } else if (isExtensible(judgement)) {
-            ReferenceKey key = new ReferenceKey(requestClass.seed, faults);
-            int clauseId = clauses.internClause(result.observation(), key, currentSize + 1 < options.maxFaults());
-            requestClass.generator.addPassingSet(candidate.set(), clauseId);
-        }
-    }
-
-    private RequestClass[] getClassesByGroup(long seed) {
-        return Objects.requireNonNull(classesBySeedAndGroup.get(seed));
-    }
-
-    private static Result getResult(PendingCandidate candidate, int group) {
-        return Objects.requireNonNull(candidate.resultsByGroup().get(group));
-    }
-
-    private static boolean hasAllResults(RequestClass requestClass, PendingCandidate candidate) {
-        return candidate.resultsByGroup().size() == requestClass.getGroups().cardinality();
-    }
-
-    /** Returns the parts with equal keys, in the order of their first groups. */
-    private static List<BitSet> partitionGroups(BitSet members, IntFunction<Object> getKey) {
-        Map<Object, BitSet> partsByKey = new LinkedHashMap<>();
-        members.stream()
-                .forEach(group -> partsByKey
-                        .computeIfAbsent(getKey.apply(group), key -> new BitSet())
-                        .set(group));
-        return List.copyOf(partsByKey.values());
+    private void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
+        finder.addKnownSet(faults, cause);
+        context.reportFailingSet(seed, requests, faults, cause, round);
     }
 }

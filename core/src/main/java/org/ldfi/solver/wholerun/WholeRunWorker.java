@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -24,6 +25,7 @@ import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyWorker;
+import org.ldfi.solver.finder.TraceAnalyzer;
 import org.ldfi.solver.proto.WholeRunDelta;
 import org.ldfi.solver.proto.WholeRunObservation;
 
@@ -37,11 +39,13 @@ public final class WholeRunWorker implements StrategyWorker {
     private final Predicate<Fault> isInScope;
     private final Map<Fault, Integer> pointIds = new ConcurrentHashMap<>();
     private final Map<ReferenceKey, List<Reference>> referencesByKey = new ConcurrentHashMap<>();
+    private final TraceAnalyzer analyzer;
     private int referenceCount = 1;
 
     public WholeRunWorker(SearchOptions options) {
         maxFaults = options.maxFaults();
         hasSeveralGroups = new RequestGroups(options).getGroupCount() > 1;
+        analyzer = new TraceAnalyzer(options);
         kinds = options.filter().kinds();
         isInScope = options.filter().toPredicate();
     }
@@ -49,6 +53,10 @@ public final class WholeRunWorker implements StrategyWorker {
     @Override
     public synchronized void mergeDelta(ByteString bytes) {
         WholeRunDelta delta = SolverCodec.parseMessage(WholeRunDelta.parser(), bytes);
+        if (delta.getFaultFreeKeysCount() > 0) {
+            analyzer.addFaultFreeKeys(delta.getFaultFreeKeysList());
+            return;
+        }
         for (String faultId : delta.getNewPointsList()) {
             pointIds.put(Fault.parse(faultId), pointIds.size());
         }
@@ -76,7 +84,21 @@ public final class WholeRunWorker implements StrategyWorker {
             }
             addReachedPoints(observation, experiment, points);
         }
+        if (!evidence.structured()) {
+            observation.setFinder(analyzer.analyzeTrace(experiment, root, true));
+        }
         return observation.build().toByteString();
+    }
+
+    @Override
+    public ByteString reduceIncompleteEvidence(Experiment experiment, Evidence evidence) {
+        TraceNode root = EvidenceChecker.checkEvidence(experiment, evidence).root();
+        return root == null || evidence.structured()
+                ? ByteString.EMPTY
+                : WholeRunObservation.newBuilder()
+                        .setFinder(analyzer.analyzeTrace(experiment, root, false))
+                        .build()
+                        .toByteString();
     }
 
     /** Returns an empty answer: a job can only come from a strategy that the whole-run search has replaced. */
