@@ -176,10 +176,13 @@ final class StrategyHost implements StrategyContext {
         if (!experiments.isCounted(row)) {
             return null;
         }
-        // Of the inherited results, a guarded search needs the lineage and a finding needs the current cause.
+        // Of the inherited results, a guarded search needs the lineage and a finding needs the current cause. On real
+        // services, another version may also have injected the faults in another way.
         Judgement judgement = experiments.getJudgement(row);
         return experiments.hasResult(row)
-                        || (mode == SearchOptions.Mode.WHOLE_RUN && judgement.outcome() == Outcome.PASS)
+                        || (mode == SearchOptions.Mode.WHOLE_RUN
+                                && judgement.outcome() == Outcome.PASS
+                                && !judgement.isRealTime())
                 ? judgement
                 : null;
     }

@@ -1,6 +1,8 @@
 package org.ldfi.solver.inferred.fit;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Invocation;
@@ -8,9 +10,25 @@ import org.ldfi.model.Results;
 import org.ldfi.model.Stub;
 import org.ldfi.solver.inferred.model.Trace;
 
-/** Measures the round trips and timeouts of the attempts in {@code rows}. */
-record AttemptTimes(List<Row> rows) {
-    Estimate measureRoundTrip(Shape.Call call) {
+/** Measures the round trips and timeouts of the attempts in some rows, once for all the shapes that are fitted to them. */
+final class AttemptTimes {
+    private final List<Row> rows;
+    private final Map<Shape.Call, Estimate> roundTrips = new HashMap<>();
+    private final Map<String, Long> timeoutsMs = new HashMap<>();
+
+    AttemptTimes(List<Row> rows) {
+        this.rows = rows;
+    }
+
+    List<Row> getRows() {
+        return rows;
+    }
+
+    Estimate getRoundTrip(Shape.Call call) {
+        return roundTrips.computeIfAbsent(call, this::measureRoundTrip);
+    }
+
+    private Estimate measureRoundTrip(Shape.Call call) {
         Estimate roundTrip = new Estimate();
         for (Row row : rows) {
             for (String name : call.attemptNames()) {
@@ -27,7 +45,7 @@ record AttemptTimes(List<Row> rows) {
 
     /** An attempt that has not timed out at its position in a {@link CallSequence} gets its timeout at the others. */
     long measureTimeout(String name, long defaultMs) {
-        long timeoutMs = measureTimeout(trace -> trace.findAttempt(name), -1);
+        long timeoutMs = timeoutsMs.computeIfAbsent(name, key -> measureTimeout(trace -> trace.findAttempt(name), -1));
         String callName = Invocation.getCallName(name);
         return timeoutMs >= 0
                 ? timeoutMs

@@ -79,7 +79,8 @@ final class CallSequence {
             Row row = rows.get(index);
             labelledRows.add(row.withTrace(row.trace().withAttempts(labelled)));
         }
-        return new ShapeFit(new Shape.Group(List.copyOf(callsByPosition.values()), false), labelledRows);
+        return new ShapeFit(
+                new Shape.Group(List.copyOf(callsByPosition.values()), false), new AttemptTimes(labelledRows));
     }
 
     /** Returns a shortest common supersequence. */

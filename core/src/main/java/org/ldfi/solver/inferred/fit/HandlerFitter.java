@@ -11,15 +11,20 @@ import org.ldfi.solver.inferred.model.HandlerModel;
 
 /** Chooses the shape, with its deadlines, under which a handler's delays are most nearly constant. */
 public final class HandlerFitter {
+    /** The share of the error that a deadline must remove. One that removes less fits a wrong shape by chance. */
+    private static final double MIN_DEADLINE_GAIN = 0.1;
+    /** Each deadline costs a fit for every part of the shape. */
     private static final int MAX_DEADLINE_COUNT = 12;
     /** A sequence longer than this gets no deadline over a part of it. */
     private static final int MAX_SPLIT_GROUP_SIZE = 10;
 
     private final List<Row> rows;
+    private final AttemptTimes times;
 
     /** The first of {@code rows} is the execution in which every call has its normal result. */
     public HandlerFitter(List<Row> rows) {
         this.rows = rows;
+        this.times = new AttemptTimes(rows);
     }
 
     public HandlerModel fitModel() {
@@ -31,7 +36,7 @@ public final class HandlerFitter {
                 break;
             }
         }
-        best = best == null ? new ShapeFit(null, rows) : best;
+        best = best == null ? new ShapeFit(null, times) : best;
         CallSequence sequence = best.getError() == 0 ? null : CallSequence.findSequence(rows);
         if (sequence != null) {
             ShapeFit fit = sequence.fitShape();
@@ -85,7 +90,7 @@ public final class HandlerFitter {
     }
 
     private ShapeFit fitShape(Shape shape) {
-        return new ShapeFit(shape, rows);
+        return new ShapeFit(shape, times);
     }
 
     private static boolean isBetter(ShapeFit fit, ShapeFit other) {
@@ -102,7 +107,7 @@ public final class HandlerFitter {
                     .map(this::fitShape)
                     .min(Comparator.comparingDouble(ShapeFit::getError))
                     .orElse(current);
-            if (!isBetter(next, current)) {
+            if (next.getError() >= (1 - MIN_DEADLINE_GAIN) * current.getError()) {
                 break;
             }
             best = next;

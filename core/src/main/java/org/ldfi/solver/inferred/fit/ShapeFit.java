@@ -37,6 +37,7 @@ final class ShapeFit {
     record Interval(long[] startsMs, long[] endsMs) {}
 
     private final List<Row> rows;
+    private final AttemptTimes times;
     private final AccessPlacement placement;
     private final BitSet allRows = new BitSet();
     private final @Nullable Shape shape;
@@ -50,9 +51,10 @@ final class ShapeFit {
     private int featureCount;
     private double error;
 
-    ShapeFit(@Nullable Shape shape, List<Row> rows) {
+    ShapeFit(@Nullable Shape shape, AttemptTimes times) {
         this.shape = shape;
-        this.rows = rows;
+        this.times = times;
+        rows = times.getRows();
         placement = new AccessPlacement(rows);
         allRows.set(0, rows.size());
         // A call has a feature of its own, and so do its parent and, for an access, its node and that node's parent.
@@ -178,8 +180,8 @@ final class ShapeFit {
 
     private Node fitCall(Shape.Call call, Set<String> laterAttempts, Replay replay) {
         int from = featureCount;
-        AttemptTimes times = new AttemptTimes(rows);
-        Estimate roundTrip = times.measureRoundTrip(call);
+
+        Estimate roundTrip = times.getRoundTrip(call);
         List<Step> steps = new ArrayList<>();
         BitSet active = (BitSet) allRows.clone();
         String[] lastValues = new String[rows.size()];

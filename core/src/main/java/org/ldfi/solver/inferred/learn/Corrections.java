@@ -98,7 +98,7 @@ final class Corrections implements Stage {
         Map<HandlerRecord, Set<Map<String, Stub>>> newStubs = new LinkedHashMap<>();
         pendingStubs.forEach((record, contradicted) -> {
             if (++record.correctionCount > MAX_CORRECTION_COUNT) {
-                throw createUnexplainedError(record);
+                throw ModelException.ofUnexplainedRuns(record);
             }
             Set<Map<String, Stub>> neighbours = new LinkedHashSet<>(contradicted);
             contradicted.forEach(stubs -> addNeighbours(record, stubs, neighbours));
@@ -111,16 +111,13 @@ final class Corrections implements Stage {
             }
         });
         if (newStubs.isEmpty() && !pendingStubs.isEmpty()) {
-            throw createUnexplainedError(pendingStubs.keySet().iterator().next());
+            throw ModelException.ofUnexplainedRuns(
+                    pendingStubs.keySet().iterator().next());
         }
         pendingStubs.clear();
         newStubs.forEach((record, stubSets) -> stubSets.stream()
                 .map(record::createScript)
                 .forEach(script -> knowledge.addRecording(round, script, trace -> knowledge.addRow(script, trace))));
-    }
-
-    private static ModelException createUnexplainedError(HandlerRecord record) {
-        return new ModelException(record, "no model of its calls, deadlines and counters explains all of its runs");
     }
 
     /** With each deviation left out in turn, a new rule gets exactly the conditions that it needs. */

@@ -17,7 +17,9 @@ import org.ldfi.model.Stub;
 import org.ldfi.solver.inferred.fit.Row;
 import org.ldfi.solver.inferred.model.Access;
 import org.ldfi.solver.inferred.model.Handler;
+import org.ldfi.solver.inferred.model.Mismatch;
 import org.ldfi.solver.inferred.model.Script;
+import org.ldfi.solver.inferred.model.Simulation;
 import org.ldfi.solver.inferred.model.Site;
 import org.ldfi.solver.inferred.model.Step;
 import org.ldfi.solver.inferred.model.Trace;
@@ -39,6 +41,8 @@ final class HandlerRecord {
     boolean needsFit;
     /** How often a test has contradicted the model. */
     int correctionCount;
+    /** How many fits in a row have not explained all {@link #rows}. */
+    int misfitCount;
 
     private Map<String, Stub> callStubs = Map.of();
 
@@ -122,6 +126,13 @@ final class HandlerRecord {
     /** Returns a little more than the number of spans of an isolated execution with {@code stubCount} deviations. */
     int estimateSpanCount(int stubCount) {
         return 1 + calleesByCall.size() + stubCount;
+    }
+
+    boolean explainsRows() {
+        return rows.values().stream()
+                .allMatch(row -> Mismatch.findFirst(
+                                Simulation.predictScript(new Script(getSite(), row.invocation(), true)), row.trace())
+                        == null);
     }
 
     /** Returns the execution without a deviation. */

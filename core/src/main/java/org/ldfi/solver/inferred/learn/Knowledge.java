@@ -35,6 +35,9 @@ final class Knowledge {
     /** Finding the order of a handler's calls takes time that is cubic in their number. */
     private static final int MAX_CALL_COUNT = 500;
 
+    /** Further rows can reveal the order of a handler's calls, but a fit that fails is also by far the slowest. */
+    private static final int MAX_MISFIT_COUNT = 2;
+
     final SearchOptions options;
     /** The spans of the first fault-free run. */
     final int normalSpanCount;
@@ -201,7 +204,13 @@ final class Knowledge {
         changed.parallelStream().forEach(record -> {
             record.handler.setModel(new HandlerFitter(List.copyOf(record.rows.values())).fitModel());
             record.needsFit = false;
+            record.misfitCount = record.explainsRows() ? 0 : record.misfitCount + 1;
         });
+        for (HandlerRecord record : changed) {
+            if (record.misfitCount > MAX_MISFIT_COUNT) {
+                throw ModelException.ofUnexplainedRuns(record);
+            }
+        }
         if (!changed.isEmpty()) {
             invalidateDigests();
         }

@@ -11,4 +11,8 @@ final class ModelException extends RuntimeException {
     ModelException(HandlerRecord record, String reason) {
         this("of " + record.handler.getLabel() + ": " + reason);
     }
+
+    static ModelException ofUnexplainedRuns(HandlerRecord record) {
+        return new ModelException(record, "no model of its calls, deadlines and counters explains all of its runs");
+    }
 }
