@@ -61,15 +61,15 @@ class ProtocolFaultsIT {
     }
 
     @Test
-    void verdictNamesTheCallsThatIgnoreKeptFromFaults() throws IOException {
-        Path file = writeServices("context_loser", "leaf", "ignore: [/convert, /metrics]", REQUEST);
+    void verdictNamesIgnoredCallsAndLongStreams() throws IOException {
+        Path file = writeServices("context_loser", "long_stream", "ignore: [/convert, /metrics]", REQUEST);
 
         CommandResult run =
                 runLdfi("run", "--services", file, "--fault-kinds=error", "--output", directory.resolve("out"));
 
         assertThat(run.assertExitCode(ExitCode.OK).out())
                 .containsIgnoringWhitespaces("not tested: the calls to /convert of store")
-                .doesNotContain("/metrics");
+                .containsIgnoringWhitespaces("first 8 messages of the response of store.get.list").doesNotContain("/metrics");
     }
 
     @Test

@@ -110,6 +110,10 @@ def serve_leaf(path: str, query: str, context: Headers) -> str:
     return "leaf\n"
 
 
+def serve_long_stream(path: str, query: str, context: Headers) -> str:
+    return "item\n" * 10
+
+
 class MongoHandler(StreamRequestHandler):
     def handle(self) -> None:
         with suppress(struct.error, OSError):

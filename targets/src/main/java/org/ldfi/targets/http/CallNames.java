@@ -1,5 +1,9 @@
 package org.ldfi.targets.http;
 
+import java.util.stream.Stream;
+import org.ldfi.model.FaultKind;
+import org.ldfi.targets.http.proxy.Message;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,6 +44,7 @@ final class CallNames {
 
     private final Set<String> bypassedInstances = new ConcurrentSkipListSet<>();
     private final Set<String> ignoredCalls = new ConcurrentSkipListSet<>();
+ private final Set<String> longStreamNames = new ConcurrentSkipListSet<>();
 
     /** The segments of a name, of which the varying ones end with {@link VaryingText#MASK}. */
     private final List<List<String>> templates = new CopyOnWriteArrayList<>();
@@ -100,9 +105,14 @@ final class CallNames {
         return List.copyOf(bypassedInstances);
     }
 
-    /** Returns {@code GLOB of SERVICE} for each glob under {@code ignore} that matched a call without trace context in a run. */
-    List<String> listIgnoredCalls() {
-        return List.copyOf(ignoredCalls);
+    /** Returns a sentence for each kind of call that has been seen in a run, and did not get all of its faults. */
+    List<String> describeUntestedCalls() {
+        return Stream.concat(
+                        ignoredCalls.stream().map(call -> "not tested: the calls to " + call
+                                + " that came without trace context got no faults, since 'ignore' lists them"),
+                        longStreamNames.stream().map(name -> "crash-mid-response covers only the first "
+                                + FaultKind.MAX_CUT_MESSAGE_COUNT + " messages of the response of " + name))
+                .toList();
     }
 
     boolean isBackgroundCommand(String text) {
@@ -140,6 +150,9 @@ final class CallNames {
 
     /** Records that an answer used the names of {@code observation}, so that the search may hold faults with them. */
     synchronized void publishNames(Observation observation) {
+        observation.streamCalls()
+                .filter(call -> call.responseMessageCount() == Message.MAX_COUNTED_MESSAGES)
+                .forEach(call -> longStreamNames.add(call.callName()));
         observation.streamCalls().forEach(call -> publishedNames.add(call.callName()));
         observation
                 .streamCalls()

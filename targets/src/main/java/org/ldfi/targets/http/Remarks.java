@@ -71,10 +71,8 @@ final class Remarks {
                                 + " commands of a run got faults"
                         : "only the first " + name
                                 + " command of a run and its retries got faults, since the others have no known order");
-        Stream<String> ignored = bed.names.listIgnoredCalls().stream()
-                .map(call -> "not tested: the calls to " + call
-                        + " that came without trace context got no faults, since 'ignore' lists them");
-        return Stream.of(background, unnumbered, ignored)
+        
+        return Stream.of(background, unnumbered, bed.names.describeUntestedCalls().stream())
                 .flatMap(Function.identity())
                 .map(Remarks::createRemark)
                 .toList();

@@ -32,7 +32,10 @@ public record Message(
         ByteString body,
         List<Map.Entry<String, String>> trailers,
         boolean isComplete) {
-    /** Stands for a command to a plain TCP service, which has no messages. */
+    /** The fewest messages of a stream that a campaign does not cut after each of its messages but the last. */
+ public static final int MAX_COUNTED_MESSAGES = FaultKind.MAX_CUT_MESSAGE_COUNT + 2;
+
+ /** Stands for a command to a plain TCP service, which has no messages. */
     static final Message NONE = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false);
 
     /** Returns the first value of the header {@code name}, or an empty string. */
@@ -52,13 +55,14 @@ public record Message(
                 .orElse("");
     }
 
-    /** Returns the number of messages in the body. One that is no stream is one message, unless it is too short to be cut. */
+    /** Returns the number of messages in the body, up to {@link #MAX_COUNTED_MESSAGES}.
+ * One that is no stream is one message, unless it is too short to be cut. */
     public int countMessages() {
         MessageFramer framer = BodyFramers.createFramer(createHeaders(headers));
         int messageCount = 0;
         if (framer != null) {
             ByteBuf bytes = Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer());
-            while (messageCount <= FaultKind.MAX_CUT_MESSAGE_COUNT && framer.readMessage(bytes)) {
+            while (messageCount < MAX_COUNTED_MESSAGES && framer.readMessage(bytes)) {
                 messageCount++;
             }
         }
