@@ -69,7 +69,8 @@ class ProtocolFaultsIT {
 
         assertThat(run.assertExitCode(ExitCode.OK).out())
                 .containsIgnoringWhitespaces("not tested: the calls to /convert of store")
-                .containsIgnoringWhitespaces("first 8 messages of the response of store.get.list").doesNotContain("/metrics");
+                .containsIgnoringWhitespaces("first 8 messages of the response of store.get.list")
+                .doesNotContain("/metrics");
     }
 
     @Test

@@ -1,9 +1,5 @@
 package org.ldfi.targets.http;
 
-import java.util.stream.Stream;
-import org.ldfi.model.FaultKind;
-import org.ldfi.targets.http.proxy.Message;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,8 +14,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.FaultKind;
 import org.ldfi.targets.http.proxy.IdleCommand;
+import org.ldfi.targets.http.proxy.Message;
 
 /**
  * What runs have shown about the names of calls. A fault is addressed by a name, so one call must have the same name in
@@ -44,7 +43,7 @@ final class CallNames {
 
     private final Set<String> bypassedInstances = new ConcurrentSkipListSet<>();
     private final Set<String> ignoredCalls = new ConcurrentSkipListSet<>();
- private final Set<String> longStreamNames = new ConcurrentSkipListSet<>();
+    private final Set<String> longStreamNames = new ConcurrentSkipListSet<>();
 
     /** The segments of a name, of which the varying ones end with {@link VaryingText#MASK}. */
     private final List<List<String>> templates = new CopyOnWriteArrayList<>();
@@ -108,10 +107,12 @@ final class CallNames {
     /** Returns a sentence for each kind of call that has been seen in a run, and did not get all of its faults. */
     List<String> describeUntestedCalls() {
         return Stream.concat(
-                        ignoredCalls.stream().map(call -> "not tested: the calls to " + call
-                                + " that came without trace context got no faults, since 'ignore' lists them"),
-                        longStreamNames.stream().map(name -> "crash-mid-response covers only the first "
-                                + FaultKind.MAX_CUT_MESSAGE_COUNT + " messages of the response of " + name))
+                        ignoredCalls.stream()
+                                .map(call -> "not tested: the calls to " + call
+                                        + " that came without trace context got no faults, since 'ignore' lists them"),
+                        longStreamNames.stream()
+                                .map(name -> "crash-mid-response covers only the first "
+                                        + FaultKind.MAX_CUT_MESSAGE_COUNT + " messages of the response of " + name))
                 .toList();
     }
 
@@ -150,7 +151,8 @@ final class CallNames {
 
     /** Records that an answer used the names of {@code observation}, so that the search may hold faults with them. */
     synchronized void publishNames(Observation observation) {
-        observation.streamCalls()
+        observation
+                .streamCalls()
                 .filter(call -> call.responseMessageCount() == Message.MAX_COUNTED_MESSAGES)
                 .forEach(call -> longStreamNames.add(call.callName()));
         observation.streamCalls().forEach(call -> publishedNames.add(call.callName()));

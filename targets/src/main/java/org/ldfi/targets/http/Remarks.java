@@ -71,7 +71,7 @@ final class Remarks {
                                 + " commands of a run got faults"
                         : "only the first " + name
                                 + " command of a run and its retries got faults, since the others have no known order");
-        
+
         return Stream.of(background, unnumbered, bed.names.describeUntestedCalls().stream())
                 .flatMap(Function.identity())
                 .map(Remarks::createRemark)

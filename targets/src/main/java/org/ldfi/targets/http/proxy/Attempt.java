@@ -66,16 +66,7 @@ final class Attempt {
                 case OUTAGE -> SpanNames.getServiceName(instance);
                 case PARTITION -> callerInstance == null ? null : InjectionPoints.getLink(callerInstance, instance);
                 case CRASH_BEFORE -> null;
-                case DROP_REQUEST,
-                        DROP_RESPONSE,
-                        CRASH_DURING,
-                        ERROR,
-                        STATUS,
-                        DELAY_RESPONSE,
-                        STALL_RESPONSE,
-                        CRASH_MID_RESPONSE,
-                        DELAY_REQUEST,
-                        RESET -> path;
+                default -> path;
             };
         }
     }

@@ -123,6 +123,8 @@ final class InstanceProxy {
             transition = lastTransition;
         }
         transition.join();
+        // A connection that is accepted while the event loop shuts down could not be registered with it.
+        eventLoop.submit(listener::stopAccepting).syncUninterruptibly();
         listener.releasePort();
     }
 

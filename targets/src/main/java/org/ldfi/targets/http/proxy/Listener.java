@@ -105,11 +105,18 @@ final class Listener {
         if (channel == null) {
             return CompletableFuture.completedFuture(true);
         }
-        channel.close();
-        channel = null;
+        stopAccepting();
         CompletableFuture<Boolean> isRefusing = new CompletableFuture<>();
         awaitRefusal(isRefusing, 0);
         return isRefusing;
+    }
+
+    /** Closes the listener if it is open, and does not wait for the kernel. Runs on the event loop. */
+    void stopAccepting() {
+        if (channel != null) {
+            channel.close();
+            channel = null;
+        }
     }
 
     void releasePort() {

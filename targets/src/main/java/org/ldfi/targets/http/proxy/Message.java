@@ -33,9 +33,9 @@ public record Message(
         List<Map.Entry<String, String>> trailers,
         boolean isComplete) {
     /** The fewest messages of a stream that a campaign does not cut after each of its messages but the last. */
- public static final int MAX_COUNTED_MESSAGES = FaultKind.MAX_CUT_MESSAGE_COUNT + 2;
+    public static final int MAX_COUNTED_MESSAGES = FaultKind.MAX_CUT_MESSAGE_COUNT + 2;
 
- /** Stands for a command to a plain TCP service, which has no messages. */
+    /** Stands for a command to a plain TCP service, which has no messages. */
     static final Message NONE = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false);
 
     /** Returns the first value of the header {@code name}, or an empty string. */
@@ -56,7 +56,7 @@ public record Message(
     }
 
     /** Returns the number of messages in the body, up to {@link #MAX_COUNTED_MESSAGES}.
- * One that is no stream is one message, unless it is too short to be cut. */
+     * One that is no stream is one message, unless it is too short to be cut. */
     public int countMessages() {
         MessageFramer framer = BodyFramers.createFramer(createHeaders(headers));
         int messageCount = 0;

@@ -51,9 +51,6 @@ public final class Run {
     /** Whether the latest step reached its proxy late, or null if it has not reached it. */
     private @Nullable Boolean isStepLate;
 
-    private @Nullable LateCall latestCommand;
-    private @Nullable LateCall latestRequest;
-
     Run(RunPlan plan, String id) {
         this.id = id;
         this.plan = plan;
@@ -107,16 +104,6 @@ public final class Run {
         return Duration.ofNanos(getElapsedNanos() - lastEventNanos);
     }
 
-    /** Returns the plain TCP command that followed the longest time without an open attempt, if any followed one. */
-    public synchronized @Nullable LateCall getLatestCommand() {
-        return latestCommand;
-    }
-
-    /** As {@link #getLatestCommand}, for HTTP calls. */
-    public synchronized @Nullable LateCall getLatestRequest() {
-        return latestRequest;
-    }
-
     String getTraceId() {
         return id.replace("-", "");
     }
@@ -151,7 +138,7 @@ public final class Run {
                 && crashedInstances.contains(parent.get().position.instance())) {
             return Decision.REJECT;
         }
-        latestRequest = chooseLaterCall(latestRequest, callName, instance);
+
         return Decision.of(beginAttempt(parent.orElse(null), callName, instance, head));
     }
 
@@ -164,7 +151,7 @@ public final class Run {
         if (crashedInstances.contains(instance)) {
             return null;
         }
-        latestCommand = chooseLaterCall(latestCommand, callName, instance);
+
         List<Attempt> attempts = attemptsByCallPath.get(callName);
         if (attempts != null && !(isOrdered && attempts.size() < MAX_NUMBERED_COMMAND_COUNT)) {
             Attempt previous = attempts.get(attempts.size() - 1);
@@ -182,14 +169,6 @@ public final class Run {
             attempt.recordDisconnect();
         }
         return attempt;
-    }
-
-    /** Returns the call that arrives now if it follows a longer idle time than {@code previous}, and otherwise that. */
-    private @Nullable LateCall chooseLaterCall(@Nullable LateCall previous, String callName, String instance) {
-        Duration delay = getIdleTime();
-        return (previous == null || delay.compareTo(previous.delay()) > 0) && isIdle()
-                ? new LateCall(id, plan.faults(), callName, instance, delay, true)
-                : previous;
     }
 
     /** Adds {@code change} to the number of commands named {@code callName} that await a reply. */

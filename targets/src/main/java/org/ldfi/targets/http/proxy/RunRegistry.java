@@ -41,7 +41,6 @@ public final class RunRegistry {
     private @Nullable Run exclusiveRun;
     private long outsideCommandCount;
     private boolean hasRecoveryCall;
-    private long lastExclusiveEventNanos = System.nanoTime();
 
     private record RemovedRun(String id, FaultSet faults, long lastEventNanos, boolean wasIdle) {}
 
@@ -107,7 +106,6 @@ public final class RunRegistry {
             }
             if (run.equals(exclusiveRun)) {
                 exclusiveRun = null;
-                lastExclusiveEventNanos = run.getLastEventNanos();
             }
         }
         restoreServices(run, false);
@@ -171,8 +169,8 @@ public final class RunRegistry {
         if (runsByKey.isEmpty()) {
             outsideCommandCount++;
         } else if (idleCommandsByText.size() < MAX_LATE_CALL_COUNT) {
-            Duration delay = Duration.ofNanos(System.nanoTime() - lastExclusiveEventNanos);
-            idleCommandsByText.put(text, new IdleCommand(callName, text, delay));
+
+            idleCommandsByText.put(text, new IdleCommand(callName, text));
         }
     }
 
