@@ -1,5 +1,6 @@
 package org.ldfi.benchmarks;
 
+import org.ldfi.solver.ExperimentPrice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +43,7 @@ public final class CampaignBenchmark implements Callable<Integer> {
     private SearchOptions.Mode mode = SearchOptions.Mode.GUARDED;
 
     @Option(names = "--pack", description = "${COMPLETION-CANDIDATES}")
-    private SearchOptions.Packing packing = SearchOptions.Packing.ON;
+    private SearchOptions.Packing packing = SearchOptions.Packing.AUTO;
 
     @Option(names = "--schedule", description = "${COMPLETION-CANDIDATES}")
     private ParallelCampaign.Schedule schedule = ParallelCampaign.Schedule.LOCK_STEP;
@@ -71,8 +72,8 @@ public final class CampaignBenchmark implements Callable<Integer> {
     @Option(names = "--max-experiments")
     private long maxExperiments = Search.UNLIMITED_EXPERIMENTS;
 
-    @Option(names = "--experiment-ms", description = "The duration that each result claims, for --pack auto.")
-    private long experimentMs = 36_000;
+    @Option(names = "--experiment-ms", description = "The price of an experiment, to which its virtual time is added.")
+    private long experimentMs = ExperimentPrice.FULL_DELAY_MS;
 
     @Option(
             names = "--expected",
@@ -141,12 +142,14 @@ public final class CampaignBenchmark implements Callable<Integer> {
         printedSize = search.getCompleteSize();
         printedRound = search.getProgress().roundCount();
         System.out.printf(
-                "complete up to %d: %d experiments, %d rounds, %d batches, %d jobs; wall %.2f s; CPU: runs %.2f s, jobs %.2f s,"
+                "complete up to %d: %d experiments, %d rounds, %d batches of %.0f s, %.0f worker s, %d jobs; wall %.2f s; CPU: runs %.2f s, jobs %.2f s,"
                         + " coordinator %.2f s; results %d KiB, deltas %d KiB%n",
                 printedSize,
                 search.getExperimentCount(),
                 search.getProgress().roundCount(),
                 statistics.batchCount(),
+                statistics.batchMs() / 1e3,
+                statistics.experimentMs() / 1e3,
                 statistics.jobCount(),
                 (System.nanoTime() - startNanos) / 1e9,
                 statistics.runNanos() / 1e9,

@@ -33,7 +33,7 @@ public final class WholeRunScaling implements Callable<Integer> {
     @Option(names = "--threads")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
-    private ParallelCampaign.Statistics previous = new ParallelCampaign.Statistics(0, 0, 0, 0, 0, 0);
+    private ParallelCampaign.Statistics previous = new ParallelCampaign.Statistics(0, 0, 0, 0, 0, 0, 0, 0);
     private long nextCount = INTERVAL;
 
     public static void main(String[] arguments) {

@@ -91,7 +91,8 @@ final class CampaignOptions {
     @Option(
             names = "--experiment-delay",
             paramLabel = "D",
-            description = "Hold a worker for at least D in each experiment, as a slow target would.")
+            description = "Hold a worker for D plus the virtual time of each experiment, as a slow target would."
+                    + " Below 36s, the virtual time counts in proportion.")
     private Duration experimentDelay = Duration.ZERO;
 
     @Option(names = "--workers", paramLabel = "N", description = "Embedded workers. Default: the processor count.")

@@ -29,9 +29,13 @@ public final class ParallelCampaign {
         FREE_RUNNING
     }
 
-    /** CPU times are in nanoseconds. {@code batchCount} is 0 unless the schedule is {@link Schedule#LOCK_STEP}. */
+    /** CPU times are in nanoseconds. {@code batchCount} is 0 unless the schedule is {@link Schedule#LOCK_STEP}.
+     *
+     * @param batchMs the sum over the batches of the price of the slowest experiment
+     * @param experimentMs the sum of the prices of all experiments
+     */
     public record Statistics(
-            int batchCount, long jobCount, long runNanos, long jobNanos, long applyNanos, long resultBytes) {}
+            int batchCount, long batchMs, long experimentMs, long jobCount, long runNanos, long jobNanos, long applyNanos, long resultBytes) {}
 
     private final Search search;
     private final Supplier<Target> targets;
@@ -41,6 +45,8 @@ public final class ParallelCampaign {
     private final LongAdder jobNanos = new LongAdder();
     private Consumer<Search> observer = unused -> {};
     private int batchCount;
+    private long batchMs;
+    private long totalPriceMs;
     private long jobCount;
     private long applyNanos;
     private long resultBytes;
@@ -71,7 +77,7 @@ public final class ParallelCampaign {
     }
 
     public Statistics getStatistics() {
-        return new Statistics(batchCount, jobCount, runNanos.sum(), jobNanos.sum(), applyNanos, resultBytes);
+        return new Statistics(batchCount, batchMs, totalPriceMs, jobCount, runNanos.sum(), jobNanos.sum(), applyNanos, resultBytes);
     }
 
     private void runInLockStep(ExecutorService executor) {
@@ -85,8 +91,11 @@ public final class ParallelCampaign {
                     .filter(task -> hasJob == task instanceof Task.Solve)
                     .limit(search.getOptions().workerCount())
                     .forEach(task -> batch.add(startTask(task, executor)));
+            long batchStartMs = batchMs;
             while (!batch.isEmpty()) {
-                applyResult(batch.remove().join());
+                TaskResult result = batch.remove().join();
+                batchMs = Math.max(batchMs, batchStartMs + (result instanceof TaskResult.Ran ran ? ran.elapsedMs() : 0));
+                applyResult(result);
             }
         }
     }
@@ -139,6 +148,7 @@ public final class ParallelCampaign {
             resultBytes += solved.answer().size();
         } else {
             resultBytes += ((TaskResult.Ran) result).observation().size();
+            totalPriceMs += ((TaskResult.Ran) result).elapsedMs();
         }
         long startNanos = getThreadCpuNanos();
         search.applyResult(result);

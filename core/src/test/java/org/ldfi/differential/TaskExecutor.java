@@ -1,5 +1,7 @@
 package org.ldfi.differential;
 
+import org.ldfi.solver.ExperimentPrice;
+import org.ldfi.solver.TargetAnswer;
 import java.util.function.Supplier;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
@@ -11,14 +13,15 @@ import org.ldfi.solver.TaskResult;
 public final class TaskExecutor {
     private TaskExecutor() {}
 
-    /** The result claims that the experiment took {@code experimentMs}. A target failure counts at once. */
+    /** The result claims that the experiment took its {@link ExperimentPrice} with the delay {@code experimentMs}. A target failure counts at once. */
     public static TaskResult executeTask(SearchWorker worker, Supplier<Target> targets, Task task, long experimentMs) {
         if (task instanceof Task.Solve job) {
             return worker.solveJob(job);
         }
         Task.Run run = (Task.Run) task;
         try (Target target = targets.get()) {
-            return worker.reduceAnswer(run, worker.callTarget(run.experiment(), target), experimentMs);
+            TargetAnswer answer = worker.callTarget(run.experiment(), target);
+            return worker.reduceAnswer(run, answer, ExperimentPrice.computePriceMs(experimentMs, answer));
         } catch (TargetException exception) {
             return SearchWorker.reduceTargetFailure(run.id(), exception.getMessage(), experimentMs);
         }

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.worker;
 
+import org.ldfi.solver.ExperimentPrice;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
@@ -75,7 +76,7 @@ final class ExperimentRunner {
             long stallMs = stalls.getTotalMs() - startStallMs;
             TaskResult.Ran result = run.answer() == null
                     ? null
-                    : search.reduceAnswer(task, run.answer(), Math.max(elapsedMs, definition.getExperimentDelayMs()));
+                    : search.reduceAnswer(task, run.answer(), Math.max(elapsedMs, ExperimentPrice.computePriceMs(definition.getExperimentDelayMs(), run.answer())));
             TaskReport.Builder report = result == null
                     ? Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget())
                     : toReport(task, result);
