@@ -1,5 +1,6 @@
 package org.ldfi.targets.external;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 
@@ -31,6 +32,17 @@ class ExampleTargetsIT {
                 CampaignDirectory.open(directory.resolve("output")).readResult();
         assertThat(result.notices()).isEmpty();
         assertThat(result.requestClassCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true", "--no-probes, false"})
+    void shopGivesTheAnswerOfTheOracleWithAndWithoutProbes(String argument, boolean expectsProbes) throws Exception {
+        List<String> sets = runAndCompare(
+                List.of("./ldfi"),
+                List.of("--target-command", "python3 examples/targets/shop.py " + argument, "--max-faults", "3"));
+        assertThat(sets).contains("drop-request:checkout@1/bank.pay@1 drop-request:checkout@1/offers.list@1");
+        assertThat(CampaignDirectory.open(directory.resolve("output")).readResult().notices()).isEmpty();
+        assertThat(Files.readString(directory.resolve("output/experiments.jsonl")).contains("\"probe\"")).isEqualTo(expectsProbes);
     }
 
     @ParameterizedTest

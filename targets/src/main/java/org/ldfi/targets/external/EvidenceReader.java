@@ -66,6 +66,7 @@ public final class EvidenceReader {
     private static Answer readAnswer(JsonParser json, @Nullable Long defaultId) throws MalformedAnswerException {
         Long id = defaultId;
         boolean offersProbes = false;
+        boolean offersStructuredProbes = false;
         Promises promises = Promises.NONE;
         List<Evidence> traces = List.of();
         List<String> missingFields = new ArrayList<>();
@@ -86,6 +87,7 @@ public final class EvidenceReader {
                 case "structured" -> structured = readBoolean(json, field);
                 case "attributes_traced" -> attributesTraced = readBoolean(json, field);
                 case "spans" -> spans = readSpans(json, missingFields);
+                case "structured_probes" -> offersStructuredProbes = readBoolean(json, field);
                 case "probes" -> offersProbes = readBoolean(json, field);
                 case "promises" -> promises = readPromises(json);
                 case "traces" -> traces = readTraces(json);
@@ -99,7 +101,7 @@ public final class EvidenceReader {
                 requireField(id, "id"),
                 new Evidence(
                         passed, reason, version, structured, attributesTraced, spans, nondeterminism, null, promises),
-                offersProbes && !structured,
+                structured ? offersStructuredProbes : offersProbes,
                 traces);
     }
 
