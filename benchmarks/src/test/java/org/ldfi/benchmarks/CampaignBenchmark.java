@@ -1,6 +1,5 @@
 package org.ldfi.benchmarks;
 
-import org.ldfi.solver.ExperimentPrice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Target;
 import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.ExperimentPrice;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;

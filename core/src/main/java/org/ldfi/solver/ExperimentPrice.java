@@ -19,7 +19,8 @@ public final class ExperimentPrice {
         List<Evidence> traces = answer instanceof TargetAnswer.WholeRun run
                 ? List.of(run.evidence())
                 : ((TargetAnswer.Probed) answer).traces();
-        long virtualMs = traces.stream().mapToLong(ExperimentPrice::measureDurationMs).sum();
+        long virtualMs =
+                traces.stream().mapToLong(ExperimentPrice::measureDurationMs).sum();
         return delayMs + Math.round(virtualMs * Math.min(1, (double) delayMs / FULL_DELAY_MS));
     }
 

@@ -41,6 +41,11 @@ public interface StrategyContext {
     /** Returns the workers that this search can count on now: all of them, divided by the running campaigns. */
     int getWorkerShare();
 
+    /** Returns the runs that have been requested and have no result yet, with the confirmations of all reported sets. */
+    default int countOpenRuns() {
+        return 0;
+    }
+
     /**
      * Reports a set that is known to be minimal and that failed or is predicted to fail. For each request the first report counts.
      *

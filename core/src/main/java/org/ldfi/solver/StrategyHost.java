@@ -220,6 +220,12 @@ final class StrategyHost implements StrategyContext {
     }
 
     @Override
+    public int countOpenRuns() {
+        conclusions.requestConfirmations(requests);
+        return tasks.countRequestedRuns();
+    }
+
+    @Override
     public void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
         if (!requests.isEmpty()
                 && !notes.isFlaky(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults))) {

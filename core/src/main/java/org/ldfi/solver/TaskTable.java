@@ -160,6 +160,10 @@ final class TaskTable {
         return Collections.unmodifiableSet(openTasks);
     }
 
+    int countRequestedRuns() {
+        return openRunCount + deferredRuns.size() + repeatedRuns.size();
+    }
+
     boolean isBudgetExhausted() {
         return openTasks.isEmpty() && !deferredRuns.isEmpty();
     }

@@ -35,7 +35,14 @@ public final class ParallelCampaign {
      * @param experimentMs the sum of the prices of all experiments
      */
     public record Statistics(
-            int batchCount, long batchMs, long experimentMs, long jobCount, long runNanos, long jobNanos, long applyNanos, long resultBytes) {}
+            int batchCount,
+            long batchMs,
+            long experimentMs,
+            long jobCount,
+            long runNanos,
+            long jobNanos,
+            long applyNanos,
+            long resultBytes) {}
 
     private final Search search;
     private final Supplier<Target> targets;
@@ -77,7 +84,8 @@ public final class ParallelCampaign {
     }
 
     public Statistics getStatistics() {
-        return new Statistics(batchCount, batchMs, totalPriceMs, jobCount, runNanos.sum(), jobNanos.sum(), applyNanos, resultBytes);
+        return new Statistics(
+                batchCount, batchMs, totalPriceMs, jobCount, runNanos.sum(), jobNanos.sum(), applyNanos, resultBytes);
     }
 
     private void runInLockStep(ExecutorService executor) {
@@ -94,7 +102,8 @@ public final class ParallelCampaign {
             long batchStartMs = batchMs;
             while (!batch.isEmpty()) {
                 TaskResult result = batch.remove().join();
-                batchMs = Math.max(batchMs, batchStartMs + (result instanceof TaskResult.Ran ran ? ran.elapsedMs() : 0));
+                batchMs =
+                        Math.max(batchMs, batchStartMs + (result instanceof TaskResult.Ran ran ? ran.elapsedMs() : 0));
                 applyResult(result);
             }
         }

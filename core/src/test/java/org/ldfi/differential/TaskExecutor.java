@@ -1,11 +1,11 @@
 package org.ldfi.differential;
 
-import org.ldfi.solver.ExperimentPrice;
-import org.ldfi.solver.TargetAnswer;
 import java.util.function.Supplier;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
+import org.ldfi.solver.ExperimentPrice;
 import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.TargetAnswer;
 import org.ldfi.solver.Task;
 import org.ldfi.solver.TaskResult;
 

@@ -1,9 +1,9 @@
 package org.ldfi.targets.external;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,8 +41,13 @@ class ExampleTargetsIT {
                 List.of("./ldfi"),
                 List.of("--target-command", "python3 examples/targets/shop.py " + argument, "--max-faults", "3"));
         assertThat(sets).contains("drop-request:checkout@1/bank.pay@1 drop-request:checkout@1/offers.list@1");
-        assertThat(CampaignDirectory.open(directory.resolve("output")).readResult().notices()).isEmpty();
-        assertThat(Files.readString(directory.resolve("output/experiments.jsonl")).contains("\"probe\"")).isEqualTo(expectsProbes);
+        assertThat(CampaignDirectory.open(directory.resolve("output"))
+                        .readResult()
+                        .notices())
+                .isEmpty();
+        assertThat(Files.readString(directory.resolve("output/experiments.jsonl"))
+                        .contains("\"probe\""))
+                .isEqualTo(expectsProbes);
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package org.ldfi.campaign.worker;
 
-import org.ldfi.solver.ExperimentPrice;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
@@ -16,6 +15,7 @@ import org.ldfi.model.Judgement;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.TargetException;
+import org.ldfi.solver.ExperimentPrice;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.TargetAnswer;
@@ -76,7 +76,12 @@ final class ExperimentRunner {
             long stallMs = stalls.getTotalMs() - startStallMs;
             TaskResult.Ran result = run.answer() == null
                     ? null
-                    : search.reduceAnswer(task, run.answer(), Math.max(elapsedMs, ExperimentPrice.computePriceMs(definition.getExperimentDelayMs(), run.answer())));
+                    : search.reduceAnswer(
+                            task,
+                            run.answer(),
+                            Math.max(
+                                    elapsedMs,
+                                    ExperimentPrice.computePriceMs(definition.getExperimentDelayMs(), run.answer())));
             TaskReport.Builder report = result == null
                     ? Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget())
                     : toReport(task, result);

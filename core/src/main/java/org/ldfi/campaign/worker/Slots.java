@@ -136,9 +136,15 @@ final class Slots {
     }
 
     private void applyDelay(Attempt attempt, TaskReport.Builder report, long elapsedUs) {
-        boolean hasDelay = report.getResult().hasRan() && !attempt.campaign.unloaded && attempt.runner.getExperimentDelayMs() > 0;
+        boolean hasDelay =
+                report.getResult().hasRan() && !attempt.campaign.unloaded && attempt.runner.getExperimentDelayMs() > 0;
         // The result holds the experiment's price.
-        long delayUs = hasDelay ? Math.max(attempt.runner.getExperimentDelayMs(), report.getResult().getRan().getElapsedMs()) * 1000 : 0;
+        long delayUs = hasDelay
+                ? Math.max(
+                                attempt.runner.getExperimentDelayMs(),
+                                report.getResult().getRan().getElapsedMs())
+                        * 1000
+                : 0;
         report.setElapsedUs(Math.max(elapsedUs, delayUs));
         if (elapsedUs >= delayUs) {
             finishAttempt(attempt, report);

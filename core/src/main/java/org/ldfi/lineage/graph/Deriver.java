@@ -18,7 +18,7 @@ public final class Deriver {
     public enum AtHypothesis {
         /** It never ends. The earliest hypothesis is then one that the real run reaches. */
         STOP,
-        /** It follows the first alternative that was observed. The rest of the derivation is then a prediction. */
+        /** It follows the {@link SuccessorGuesser}. The rest of the derivation is then a prediction. */
         GUESS
     }
 
@@ -170,7 +170,7 @@ public final class Deriver {
                 }
             }
             if (successor == null && ended && atHypothesis == AtHypothesis.GUESS) {
-                successor = state.getFirstSuccessor();
+                successor = graph.getGuesser().guessSuccessor(state, guard, stepStack);
             } else if (successor == null && state.isTimed()) {
                 // A child that starts while this one runs does not depend on its outcome, and may add to a counter.
                 successor = state.findLatestSuccessor();

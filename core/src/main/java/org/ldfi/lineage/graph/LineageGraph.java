@@ -49,6 +49,7 @@ public final class LineageGraph {
     private boolean opaqueRuleSeen;
     private boolean zeroLatencySeen;
     private int revision;
+    private volatile @Nullable SuccessorGuesser guesser;
 
     /** An {@link Action.Prefix}, whose stage is the action of {@code state}. */
     record KnownPrefix(State state, long horizonMs) {}
@@ -140,6 +141,16 @@ public final class LineageGraph {
         return actionKeysByState.get(stateKey);
     }
 
+    SuccessorGuesser getGuesser() {
+        // Threads that race compute equal values.
+        SuccessorGuesser current = guesser;
+        if (current == null) {
+            current = new SuccessorGuesser(this);
+            guesser = current;
+        }
+        return current;
+    }
+
     boolean hasAction(long key) {
         return actions.containsKey(key);
     }
@@ -155,6 +166,7 @@ public final class LineageGraph {
     /** Adds the alternatives that are new. A fragment lists a rule's states after the state that starts the rule. */
     void mergeFragment(Fragment fragment) {
         revision++;
+        guesser = null;
         for (ActionMessage action : fragment.getActionsList()) {
             actions.putIfAbsent(action.getKey(), ActionCodec.decodeAction(action));
         }

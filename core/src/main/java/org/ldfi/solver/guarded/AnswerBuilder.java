@@ -29,11 +29,15 @@ final class AnswerBuilder {
     List<Integer> encodeFaults(Workspace workspace, IntList faults) {
         return faults.intStream()
                 .mapToObj(workspace.sites::toFault)
-                .map(fault -> faultIndexes.computeIfAbsent(fault, absent -> {
-                    message.addFaultIds(absent.getId());
-                    return message.getFaultIdsCount() - 1;
-                }))
+                .map(this::encodeFault)
                 .toList();
+    }
+
+    int encodeFault(Fault fault) {
+        return faultIndexes.computeIfAbsent(fault, absent -> {
+            message.addFaultIds(absent.getId());
+            return message.getFaultIdsCount() - 1;
+        });
     }
 
     ProposedRun.Builder addRun(Workspace workspace, int requestIndex, IntList faults) {

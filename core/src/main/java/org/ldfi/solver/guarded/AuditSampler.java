@@ -39,5 +39,6 @@ final class AuditSampler {
                 answer.addRun(workspace, members[random.nextInt(members.length)], faults);
             }
         }
+        answer.message.setCandidateCount(answer.message.getCandidateCount() + sampled.size());
     }
 }

@@ -77,7 +77,13 @@ final class BranchAndBound {
         if (job.hasSubproblem()) {
             search.resumeSubproblem(job.getSubproblem());
         } else if (job.getRechecks()) {
-            UndeterminedSets.visitSets(workspace, job, listed -> search.visitSet(listed, 0));
+            UndeterminedSets.visitSets(
+                    workspace,
+                    job,
+                    listed -> search.visitSet(
+                            listed,
+                            job.getSize()
+                                    - workspace.scenario.getInjectedFaults().size()));
         } else {
             search.visitRoot(classes);
         }

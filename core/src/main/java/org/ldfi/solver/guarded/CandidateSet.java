@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.Rule;
 
 /** The witnesses that one job has found: one for each hypothesis, or more where witnesses gave incomplete evidence. */
 final class CandidateSet {
@@ -38,8 +39,15 @@ final class CandidateSet {
     /** Records that the injected faults are undetermined because of a hypothesis that another search covers. */
     void recordBlocking(int classIndex) {
         if (blocking == null) {
+            Rule root = workspace.graph.getRoot();
             blocking = new Candidate(
-                    classIndex, new IntArrayList(workspace.scenario.getInjectedFaults()), LongList.of(), false, false);
+                    classIndex,
+                    new IntArrayList(workspace.scenario.getInjectedFaults()),
+                    LongList.of(),
+                    new Derivation.Hypothesis(0, root, 0),
+                    root,
+                    false,
+                    false);
         }
     }
 
@@ -81,6 +89,11 @@ final class CandidateSet {
 
     /** Adds the injected faults as the witness of those of {@code hypotheses} that still need one, if any do. */
     boolean addInjected(int classIndex, List<Derivation.Hypothesis> hypotheses) {
+        return addInjected(classIndex, hypotheses, workspace.graph.getRoot());
+    }
+
+    /** The same with a {@link Candidate#anchor}. The first of the claims is the target. */
+    boolean addInjected(int classIndex, List<Derivation.Hypothesis> hypotheses, Rule anchor) {
         IntList faults = new IntArrayList(workspace.scenario.getInjectedFaults());
         LongList claims = LongArrayList.toList(hypotheses.stream()
                 .mapToLong(Derivation.Hypothesis::key)
@@ -94,6 +107,11 @@ final class CandidateSet {
                 classIndex,
                 faults,
                 claims,
+                hypotheses.stream()
+                        .filter(hypothesis -> hypothesis.key() == claims.getLong(0))
+                        .findFirst()
+                        .orElseThrow(),
+                anchor,
                 hypotheses.stream().anyMatch(hypothesis -> workspace.followsRequest(hypothesis.rule())),
                 faults.size() == 1
                         && hypotheses.stream()

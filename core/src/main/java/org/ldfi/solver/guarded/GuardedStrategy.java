@@ -1,18 +1,14 @@
 package org.ldfi.solver.guarded;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.lineage.graph.proto.ProbePlan;
@@ -29,34 +25,42 @@ import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Strategy;
 import org.ldfi.solver.StrategyContext;
+import org.ldfi.solver.guarded.RoundRuns.Run;
 import org.ldfi.solver.guarded.proto.JobAnswer;
-import org.ldfi.solver.guarded.proto.JobKind;
 import org.ldfi.solver.guarded.proto.ProposedRun;
 
 /**
  * The coordinator's half of the guarded search.
  *
- * <p>Each round publishes one lineage delta, gathers witnesses and runs them. Beside that, sizes are completed in
- * order: prove that no set of the size reaches a hypothesis, enumerate its failing sets, and audit it. No delta is
- * published while a job is open, so all jobs of a batch see the same lineage. What they prove stays true, because a
- * derivation without hypotheses never changes.
+ * <p>Each round publishes one lineage delta, gathers witnesses and runs them; {@link RoundState} lists its states. Beside
+ * that, sizes are completed in order: prove that no set of the size reaches a hypothesis, enumerate its failing sets, and
+ * audit it. No delta is published while a job is open, so all jobs of a batch see the same lineage. What they prove stays
+ * true, because a derivation without hypotheses never changes. {@link JobPlanner} makes the choices that affect only time.
  */
 public final class GuardedStrategy implements Strategy {
     /** The number of distinct requests in the first round, which reveal the attribute tests sooner. */
     private static final int FIRST_ROUND_REQUESTS = 8;
+
+    /** @param isOptional whether the next round cancels the batch, and does not wait for it */
+    private record OpenQuestion(Question question, JobBatch batch, boolean isOptional) {}
 
     private final SearchOptions options;
     private final StrategyContext context;
     private final LineageStore store;
     private final JobPlanner planner;
     private final FailureReporter reporter;
-    private final List<JobBatch> batches = new ArrayList<>();
-    /** The batches that the next round does not wait for. */
-    private final List<JobBatch> optionalBatches = new ArrayList<>();
-
-    private final Set<Experiment> awaitedRuns = new HashSet<>();
-    private final LongSet roundHypothesisKeys = new LongOpenHashSet();
+    private final List<OpenQuestion> openQuestions = new ArrayList<>();
     private final Map<Experiment, Integer> auditSizesByRun = new HashMap<>();
+
+    /** By size, the sets that are left to decide, if a listing has named them all. */
+    private final Map<Integer, UndeterminedSets> listingsBySize = new HashMap<>();
+
+    /** The sizes whose early audit found too few sets that derive success. They are audited again once they are determined. */
+    private final BitSet shortAuditSizes = new BitSet();
+
+    private RoundState state = RoundState.RUNNING;
+    private RoundRuns runs;
+    private ListedWitnesses witnesses = new ListedWitnesses();
 
     /** No set up to this size reaches a hypothesis, apart from sets that ran and supersets of failing sets. */
     private int determinedSize = -1;
@@ -64,23 +68,21 @@ public final class GuardedStrategy implements Strategy {
     private int enumeratedSize = -1;
     /** The audits up to this size have been opened. */
     private int auditedSize;
-
-    /** The sets of the size after {@link #enumeratedSize} that are left to decide, once a batch has listed them. */
-    private @Nullable UndeterminedSets listing;
-
+    /** The largest size that this round gathers witnesses for. */
     private int gatheredSize;
+
     private int lastRound;
-    private int publishedRound;
     private int publishedClassCount;
-    private int roundRunCount;
+
+    /** The witnesses of this round, and those of them that are in the campaign's scope. */
     private long candidateCount;
+
+    private long requiredCount;
     private int probeCount;
     private int roundProbeStart;
 
     /** Whether the last round had a probe, or none has been planned yet. */
     private boolean expectsProbes = true;
-
-    private boolean stopped;
 
     public GuardedStrategy(SearchOptions options, StrategyContext context) {
         this.options = options;
@@ -88,6 +90,7 @@ public final class GuardedStrategy implements Strategy {
         store = new LineageStore(options);
         planner = new JobPlanner(options, context, store);
         reporter = new FailureReporter(options, context);
+        runs = new RoundRuns(context, 1);
     }
 
     @Override
@@ -96,18 +99,17 @@ public final class GuardedStrategy implements Strategy {
         for (long seed : options.seeds()) {
             getRequestClasses().stream()
                     .limit(Math.min(requestCount, options.workerCount()))
-                    .forEach(requests -> {
-                        Request request = options.requests().get(requests.nextSetBit(0));
-                        requestRun(new Experiment(seed, request, FaultSet.EMPTY), Purpose.CANDIDATE, 0);
-                    });
+                    .map(requests ->
+                            new Experiment(seed, options.requests().get(requests.nextSetBit(0)), FaultSet.EMPTY))
+                    .forEach(experiment -> runs.requestRun(new Run(experiment, Purpose.CANDIDATE, 0)));
         }
         for (Experiment guess : options.warmStart()) {
             boolean isPack = guess.faults().size() > options.maxFaults();
             if (!isPack || options.packing() != SearchOptions.Packing.OFF) {
-                requestRun(
+                runs.requestRun(new Run(
                         guess,
                         isPack ? Purpose.PACK : Purpose.CANDIDATE,
-                        guess.faults().size());
+                        guess.faults().size()));
             }
         }
     }
@@ -115,23 +117,23 @@ public final class GuardedStrategy implements Strategy {
     @Override
     public void acceptResult(
             Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs) {
-        if (stopped) {
+        if (state == RoundState.STOPPED) {
             return;
         }
         planner.recordExperiment(elapsedMs);
         try {
             if (!store.addResult(experiment, context.getCountedIndex(experiment), judgement, observation)) {
-                stopped = true;
-                context.requestHandover(new Handover.PlainEvidence());
+                stopSearch(new Handover.PlainEvidence());
                 return;
             }
         } catch (ContractViolationException exception) {
             fallBack(String.valueOf(exception.getMessage()));
             return;
         }
+        boolean isAwaited = runs.acceptResult(experiment);
         if (auditSizesByRun.remove(experiment) != null && judgement.outcome() != Outcome.PASS) {
             fallBack("the audit ran [" + experiment.faults() + "], which derives success, and it did not pass");
-        } else if (awaitedRuns.remove(experiment)) {
+        } else if (isAwaited) {
             lastRound = Math.max(lastRound, round);
             startRoundIfIdle();
         }
@@ -144,30 +146,35 @@ public final class GuardedStrategy implements Strategy {
             fallBack(answer.getContractViolation());
             return;
         }
-        JobBatch batch =
-                batches.stream().filter(open -> open.hasJob(jobId)).findFirst().orElseThrow();
-        if (answer.getHasWidenedGuards() && batch.getKind() == JobKind.GATHER && batch.getSize() > enumeratedSize + 1) {
-            planner.requireGatheringBySize();
-            batch.cancelJobs();
-            batches.remove(batch);
+        OpenQuestion open = openQuestions.stream()
+                .filter(each -> each.batch().hasJob(jobId))
+                .findFirst()
+                .orElseThrow();
+        Question question = open.question();
+        JobBatch batch = open.batch();
+        if (planner.rejectsMethod(question, answer, enumeratedSize + 1)) {
+            cancelQuestions(other -> other == open || other.isOptional());
+            if (question instanceof Question.Gather) {
+                state = state.moveTo(RoundState.RUNNING);
+                startGathering();
+            }
             startRoundIfIdle();
             return;
         }
-        planner.recordAnswer(answer);
         requestProbes(answer);
-        requestProposedRuns(batch, answer);
+        requestProposedRuns(question, answer);
         batch.acceptAnswer(jobId, answer);
-        if (batch.hasManyNewAnswers() && batch.getSize() > enumeratedSize) {
-            reporter.reportSets(batch, publishedRound);
+        if (batch.hasManyNewAnswers() && question.size() > enumeratedSize) {
+            reportSets(batch);
         }
-        if (expectsProbes && batch.getKind() == JobKind.GATHER && batch.isSearchingSubproblems()) {
+        if (expectsProbes && question instanceof Question.Gather && batch.isSearchingSubproblems()) {
             // No probe is left, so the smaller sizes need not wait for this proof.
             expectsProbes = false;
             completeNextSize();
         }
         if (batch.isFinished()) {
-            batches.remove(batch);
-            finishBatch(batch);
+            openQuestions.remove(open);
+            finishQuestion(open);
             startRoundIfIdle();
         }
     }
@@ -175,13 +182,13 @@ public final class GuardedStrategy implements Strategy {
     @Override
     public int getCompleteSize() {
         int size = Math.min(enumeratedSize, auditedSize);
-        for (JobBatch batch : batches) {
-            size = batch.getKind() == JobKind.AUDIT ? Math.min(size, batch.getSize() - 1) : size;
+        for (OpenQuestion open : openQuestions) {
+            size = open.question() instanceof Question.Audit audit ? Math.min(size, audit.size() - 1) : size;
         }
         for (int auditSize : auditSizesByRun.values()) {
             size = Math.min(size, auditSize - 1);
         }
-        return stopped ? -1 : size;
+        return state == RoundState.STOPPED ? -1 : size;
     }
 
     @Override
@@ -191,12 +198,13 @@ public final class GuardedStrategy implements Strategy {
 
     @Override
     public long getPendingCandidateCount() {
-        return roundRunCount == 0 ? 0 : candidateCount * awaitedRuns.size() / roundRunCount;
+        return runs.getCount() == 0 ? 0 : candidateCount * runs.getAwaitedCount() / runs.getCount();
     }
 
     @Override
     public Optional<ProofProgress> getProofProgress() {
-        return batches.stream()
+        return openQuestions.stream()
+                .map(OpenQuestion::batch)
                 .filter(JobBatch::isSearchingSubproblems)
                 .min(Comparator.comparingInt(JobBatch::getSize))
                 .map(JobBatch::getProgress);
@@ -213,36 +221,55 @@ public final class GuardedStrategy implements Strategy {
     }
 
     private void startRoundIfIdle() {
-        if (awaitedRuns.isEmpty()) {
-            optionalBatches.forEach(JobBatch::cancelJobs);
-            batches.removeAll(optionalBatches);
-            optionalBatches.clear();
+        if (state != RoundState.RUNNING || runs.getAwaitedCount() > 0) {
+            return;
         }
-        if (stopped || !awaitedRuns.isEmpty() || !batches.isEmpty() || enumeratedSize == options.maxFaults()) {
+        cancelQuestions(OpenQuestion::isOptional);
+        if (!openQuestions.isEmpty() || enumeratedSize == options.maxFaults()) {
             return;
         }
         if (getRequestClasses().size() != publishedClassCount && store.hasIncompleteRun()) {
             forgetIncompleteRunsOfOtherRequests();
         }
         context.publishDelta(store.drainDelta());
-        publishedRound = lastRound;
         publishedClassCount = getRequestClasses().size();
-        roundRunCount = 0;
-        roundHypothesisKeys.clear();
+        runs = new RoundRuns(context, lastRound + 1);
         expectsProbes = planner.shouldProbe() && (probeCount == 0 || probeCount > roundProbeStart);
         roundProbeStart = probeCount;
-        gatheredSize = planner.chooseGatheredSize(enumeratedSize + 1);
-        if (determinedSize < gatheredSize) {
-            openBatch(JobKind.GATHER, gatheredSize, false);
+        startGathering();
+    }
+
+    private void startGathering() {
+        candidateCount = 0;
+        requiredCount = 0;
+        witnesses = new ListedWitnesses();
+        int nextSize = enumeratedSize + 1;
+        if (planner.shouldList(nextSize)) {
+            gatheredSize = planner.chooseListedSize(nextSize);
+            for (int size = Math.max(nextSize, determinedSize + 1); size <= gatheredSize; size++) {
+                state = state.moveTo(RoundState.LISTING);
+                askQuestion(new Question.Listing(size, listingsBySize.get(size)), false);
+            }
+        } else {
+            gatheredSize = planner.chooseGatheredSize(nextSize);
+            if (determinedSize < gatheredSize) {
+                askForRuns(new Question.Gather(gatheredSize));
+            }
         }
         completeNextSize();
+    }
+
+    private void askForRuns(Question question) {
+        state = state.moveTo(RoundState.GATHERING);
+        runs.setMaxCount(planner.startWave(runs.getAwaitedCount()));
+        askQuestion(question, false);
     }
 
     /** An incomplete run stands for its whole class, so after a split it no longer stands for the other half. */
     private void forgetIncompleteRunsOfOtherRequests() {
         determinedSize = -1;
         enumeratedSize = -1;
-        listing = null;
+        listingsBySize.clear();
         if (reporter.hasReports()) {
             reporter.forgetReports();
             context.withdrawConclusions("a new attribute test split the request classes; their sets are derived again");
@@ -252,99 +279,154 @@ public final class GuardedStrategy implements Strategy {
     private void completeNextSize() {
         int size = enumeratedSize + 1;
         if (size > options.maxFaults()
-                || batches.stream()
-                        .anyMatch(open ->
-                                (open.getKind() == JobKind.PROVE && open.getSize() == size) || open.isFinal())) {
+                || isOpen(question -> question.equals(new Question.Prove(size))
+                        || (question instanceof Question.Enumerate enumeration && enumeration.isFinal()))) {
             return;
         }
         if (determinedSize >= size) {
-            openAudit(size);
-            openBatch(JobKind.ENUMERATE, size, true);
-        } else if (size < gatheredSize && (size == 0 || !expectsProbes)) {
-            openBatch(JobKind.PROVE, size, false);
+            repeatShortAudit(size);
+            askForAudits(size);
+            askQuestion(new Question.Enumerate(size, true, listingsBySize.get(size)), false);
+        } else if (size < gatheredSize && !planner.shouldList(size) && (size == 0 || !expectsProbes)) {
+            askQuestion(new Question.Prove(size), false);
         }
     }
 
-    private JobBatch openBatch(JobKind kind, int size, boolean isFinal) {
-        boolean isNextSize = size == enumeratedSize + 1;
-        JobBatch batch = planner.openBatch(kind, size, isFinal, isNextSize, isNextSize ? listing : null);
-        batches.add(batch);
-        return batch;
+    private void askQuestion(Question question, boolean isOptional) {
+        openQuestions.add(new OpenQuestion(question, planner.openBatch(question), isOptional));
     }
 
-    private void openAudit(int size) {
+    private void askForAudits(int size) {
         while (auditedSize < size) {
-            openBatch(JobKind.AUDIT, ++auditedSize, false);
+            auditedSize++;
+            askQuestion(new Question.Audit(auditedSize, auditedSize > determinedSize), false);
         }
     }
 
-    private void finishBatch(JobBatch batch) {
-        if (batch.getTemplate().getListsSets() && batch.getSize() == enumeratedSize + 1) {
-            reporter.reportSets(batch, publishedRound);
-            listing = batch.getUndeterminedSets().isComplete() ? batch.getUndeterminedSets() : listing;
-        }
-        if (batch.getKind() == JobKind.ENUMERATE) {
-            finishEnumeration(batch);
-        } else if (batch.getKind() == JobKind.AUDIT) {
-            return;
-        } else if (batch.getTemplate().getPlansOnly()) {
+    private boolean isOpen(Predicate<Question> isSelected) {
+        return openQuestions.stream().map(OpenQuestion::question).anyMatch(isSelected);
+    }
+
+    private void cancelQuestions(Predicate<OpenQuestion> isSelected) {
+        openQuestions.stream().filter(isSelected).forEach(open -> open.batch().cancelJobs());
+        openQuestions.removeIf(isSelected);
+    }
+
+    private void finishQuestion(OpenQuestion open) {
+        Question question = open.question();
+        JobBatch batch = open.batch();
+        if (question instanceof Question.Enumerate enumeration) {
+            finishEnumeration(enumeration, batch);
+        } else if (question instanceof Question.Audit audit) {
+            finishAudit(audit, batch);
+        } else if (question instanceof Question.Listing) {
+            finishListing(batch);
+        } else if (question instanceof Question.Plan) {
+            finishGathering();
+        } else if (question instanceof Question.Gather) {
             candidateCount = batch.getCandidateCount();
-            planner.recordPlanning(batch);
-        } else if (batch.getCandidateCount() == 0) {
-            determinedSize = Math.max(determinedSize, batch.getSize());
-            completeNextSize();
-        } else if (batch.getKind() == JobKind.PROVE) {
+            finishGathering();
+            if (candidateCount == 0) {
+                markDetermined(question.size());
+            } else if (state == RoundState.RUNNING) {
+                planner.recordGathering(batch, probeCount > roundProbeStart);
+                useIdleWorkers();
+            }
+        } else if (question instanceof Question.Prove && batch.getCandidateCount() == 0) {
+            markDetermined(question.size());
+        } else if (question instanceof Question.Prove && !open.isOptional()) {
             // A derived failure whose subsets pass is minimal whatever else is open, so it need not wait.
-            if (!optionalBatches.contains(batch)) {
-                openBatch(JobKind.ENUMERATE, batch.getSize(), false);
-            }
-        } else if (roundRunCount == 0 && !store.hasUnpublishedResult()) {
-            fallBack("a fault set that has run cannot be derived from its own evidence");
-        } else {
-            candidateCount = batch.getCandidateCount();
-            if (probeCount == roundProbeStart) {
-                planner.recordGathering(batch);
-            }
-            useIdleWorkers();
+            askQuestion(new Question.Enumerate(question.size(), false, null), false);
         }
     }
 
-    private void finishEnumeration(JobBatch batch) {
-        planner.recordWinner(batch);
-        if (batch.getSize() > enumeratedSize) {
-            reporter.reportSets(batch, publishedRound);
+    private void finishAudit(Question.Audit audit, JobBatch batch) {
+        if (audit.isEarly() && batch.getCandidateCount() < batch.getTemplate().getSampleCount()) {
+            shortAuditSizes.set(audit.size());
+            repeatShortAudit(audit.size());
         }
-        if (batch.isFinal()) {
-            enumeratedSize = batch.getSize();
-            listing = null;
+    }
+
+    private void repeatShortAudit(int size) {
+        if (shortAuditSizes.get(size) && size <= determinedSize) {
+            shortAuditSizes.clear(size);
+            askQuestion(new Question.Audit(size, false), false);
+        }
+    }
+
+    private void markDetermined(int size) {
+        determinedSize = Math.max(determinedSize, size);
+        completeNextSize();
+    }
+
+    private void finishListing(JobBatch batch) {
+        int size = batch.getSize();
+        if (size > enumeratedSize) {
+            reportSets(batch);
+        }
+        if (batch.getUndeterminedSets().isComplete()) {
+            listingsBySize.put(size, batch.getUndeterminedSets());
+        }
+        candidateCount += batch.getCandidateCount();
+        if (batch.getCandidateCount() == 0) {
+            markDetermined(size);
+        }
+        if (isOpen(Question.Listing.class::isInstance)) {
+            return;
+        } else if (planner.extendListing(gatheredSize, witnesses.size())) {
+            askQuestion(new Question.Listing(++gatheredSize, null), false);
+        } else if (candidateCount > 0 && planner.shouldPack()) {
+            askForRuns(new Question.Plan(planner.chooseGatheredSize(gatheredSize), witnesses));
+        } else {
+            finishGathering();
+        }
+    }
+
+    private void finishGathering() {
+        state = state.moveTo(RoundState.RUNNING);
+        boolean isNearEnd =
+                planner.isNearEnd(gatheredSize, planner.shouldList(gatheredSize) ? witnesses.size() : requiredCount);
+        listingsBySize.forEach((size, listing) -> listing.sampleExperiments(options, context.getWorkerShare())
+                .forEach(experiment ->
+                        runs.addSpareRun(new Run(experiment, Purpose.CANDIDATE, options.maxFaults() + 1))));
+        planner.recordWave(requiredCount, runs.fillWave());
+        if (candidateCount > 0 && runs.getCount() == 0 && !store.hasUnpublishedResult()) {
+            fallBack("a fault set that has run cannot be derived from its own evidence");
+        } else if (isNearEnd) {
+            // The audit runs on the workers that the last rounds leave idle, and not in a round of its own.
+            askForAudits(gatheredSize);
+        }
+    }
+
+    private void finishEnumeration(Question.Enumerate question, JobBatch batch) {
+        planner.recordWinner(batch);
+        if (question.size() > enumeratedSize) {
+            reportSets(batch);
+        }
+        if (question.isFinal()) {
+            enumeratedSize = question.size();
+            listingsBySize.remove(enumeratedSize);
             completeNextSize();
         }
     }
 
-    /**
-     * The last rounds leave workers idle. The audit and the confirmations can run there, not in a round of their own,
-     * and a proof may show that the witnesses still running are not needed.
-     */
+    private void reportSets(JobBatch batch) {
+        reporter.reportSets(batch, runs.getNumber() - 1);
+    }
+
+    /** Findings that are derived now are confirmed beside the last witnesses, and a proof may show that those are not needed. */
     private void useIdleWorkers() {
         if (planner.isRoundExpensive() && expectsProbes && enumeratedSize >= 0) {
             // No proof of the next size has been opened, so nothing else lists its failing sets in this round.
-            optionalBatches.add(openBatch(JobKind.ENUMERATE, enumeratedSize + 1, false));
+            askQuestion(new Question.Enumerate(enumeratedSize + 1, false, null), true);
         }
-        boolean hasRunWarmProbes = !options.warmProbes().isEmpty() && roundProbeStart > 0;
-        if (!planner.isRoundExpensive()
-                || gatheredSize < options.maxFaults()
-                || (candidateCount >= options.workerCount() && !hasRunWarmProbes)) {
-            return;
-        }
-        // The audits of the smaller sizes and the confirmations need workers too.
-        if (options.workerCount() - roundRunCount > options.auditCount() * 3 / 2) {
-            openAudit(gatheredSize);
-        }
-        for (int size = enumeratedSize + 2; size <= gatheredSize; size++) {
-            optionalBatches.add(openBatch(JobKind.ENUMERATE, size, false));
-        }
-        if (planner.shouldPack()) {
-            optionalBatches.add(openBatch(JobKind.PROVE, gatheredSize, false));
+        if (planner.isNearEnd(gatheredSize, requiredCount)) {
+            for (int size = enumeratedSize + 2; size <= gatheredSize; size++) {
+                askQuestion(new Question.Enumerate(size, false, null), true);
+            }
+            if (planner.shouldPack() && requiredCount == 0) {
+                askQuestion(new Question.Prove(gatheredSize), true);
+            }
         }
     }
 
@@ -357,43 +439,53 @@ public final class GuardedStrategy implements Strategy {
                     LineageDelta.newBuilder().setProbe(numbered).build().toByteString());
             Request request =
                     options.requests().get(plan.getHandlers(0).getScripts(0).getRequestIndex());
-            requestRun(new Experiment(plan.getSeed(), request, FaultSet.EMPTY, probeCount), Purpose.PROBE, 0);
+            runs.requestRun(
+                    new Run(new Experiment(plan.getSeed(), request, FaultSet.EMPTY, probeCount), Purpose.PROBE, 0));
         }
     }
 
-    private void requestProposedRuns(JobBatch batch, JobAnswer answer) {
+    private void requestProposedRuns(Question question, JobAnswer answer) {
+        requiredCount += question instanceof Question.Gather || question instanceof Question.Plan
+                ? answer.getRequiredCount() + answer.getProbedKeysCount() / 2
+                : 0;
         List<Fault> faults = answer.getFaultIdsList().stream().map(Fault::parse).toList();
-        for (ProposedRun run : answer.getRunsList()) {
+        for (ProposedRun proposed : answer.getRunsList()) {
             Experiment experiment = new Experiment(
-                    run.getSeed(),
-                    options.requests().get(run.getRequestIndex()),
-                    FailureReporter.decodeFaults(faults, run.getFaultsList()));
-            if (batch.getKind() != JobKind.AUDIT) {
-                if ((batch.getTemplate().getEnumerates() || roundRunCount < planner.getMaxRunsPerRound())
-                        && context.getJudgement(experiment) == null
-                        && (run.getHypothesisKeysCount() == 0
-                                || roundHypothesisKeys.addAll(run.getHypothesisKeysList()))) {
-                    requestRun(experiment, run.getPacked() ? Purpose.PACK : Purpose.CANDIDATE, run.getSize());
-                }
-            } else if (context.getJudgement(experiment) == null) {
-                auditSizesByRun.merge(experiment, batch.getSize(), Math::min);
-                // The jobs of a long proof occupy every worker, and must not delay the completion of a smaller size.
-                int priority = batch.getSize() < options.maxFaults() ? JobTree.JOB_PRIORITY - 1 : batch.getSize();
-                context.requestExperiment(experiment, Purpose.AUDIT, priority, publishedRound + 1);
+                    proposed.getSeed(),
+                    options.requests().get(proposed.getRequestIndex()),
+                    FailureReporter.decodeFaults(faults, proposed.getFaultsList()));
+            if (context.getJudgement(experiment) != null) {
+                continue;
             }
-        }
-    }
-
-    private void requestRun(Experiment experiment, Purpose purpose, int priority) {
-        if (context.getJudgement(experiment) == null && awaitedRuns.add(experiment)) {
-            roundRunCount++;
-            context.requestExperiment(experiment, purpose, priority, publishedRound + 1);
+            Run run = new Run(
+                    experiment,
+                    proposed.getPacked() ? Purpose.PACK : Purpose.CANDIDATE,
+                    Math.min(proposed.getSize(), options.maxFaults() + 1));
+            if (question instanceof Question.Audit) {
+                auditSizesByRun.merge(experiment, question.size(), Math::min);
+                context.requestExperiment(
+                        experiment, Purpose.AUDIT, planner.getAuditPriority(question.size()), runs.getNumber());
+            } else if (proposed.getIsDeferrable()) {
+                runs.deferRun(run);
+            } else if (proposed.getHypothesisKeysCount() == 0) {
+                runs.offerRun(run);
+            } else if (witnesses.addWitness(answer, proposed)) {
+                if (question instanceof Question.Listing && planner.shouldPack()) {
+                    runs.addSpareRun(run);
+                } else {
+                    runs.offerRun(run);
+                }
+            }
         }
     }
 
     /** A contradiction does not show which promise is false, so none but determinism is kept. */
     private void fallBack(String reason) {
-        stopped = true;
-        context.requestHandover(new Handover.BrokenPromise(reason));
+        stopSearch(new Handover.BrokenPromise(reason));
+    }
+
+    private void stopSearch(Handover handover) {
+        state = state.moveTo(RoundState.STOPPED);
+        context.requestHandover(handover);
     }
 }

@@ -25,6 +25,12 @@ import org.ldfi.solver.guarded.bounds.Witness;
 final class HandlerScripts {
     private static final int SPANS_PER_STUB = 6;
 
+    /** A call whose retries all time out takes this many timeouts, at a guess. */
+    private static final int ATTEMPTS_PER_CALL = 3;
+
+    /** Unobserved retries with a longer timeout are not dropped. Refusing them shows the same chain at no cost. */
+    static final long MAX_SPECULATIVE_TIMEOUT_MS = 1000;
+
     private final Workspace workspace;
     private final ProbePlan.Handler.Builder header = ProbePlan.Handler.newBuilder();
     private final Set<ProbePlan.Script> scripts = new LinkedHashSet<>();
@@ -32,12 +38,21 @@ final class HandlerScripts {
     /** By call name, the attempt that was observed last. */
     private final Map<String, Child.Rpc> lastAttempts = new HashMap<>();
 
+    private final Map<String, Long> timeoutsMsByCall = new HashMap<>();
     private final int faultFreeSpanCount;
+
+    /** Only a deadline or a race reads the durations of its children. Elsewhere a stub answers at once, which costs less. */
+    private final boolean readsDurations;
+
+    private final long faultFreeMs;
 
     /** @param caller null for the client */
     HandlerScripts(Workspace workspace, Rule handler, WitnessPath.@Nullable HandlerWitnessPath caller) {
         this.workspace = workspace;
-        faultFreeSpanCount = countOwnSpans(workspace.predictHandler(handler));
+        Derivation faultFree = workspace.predictHandler(handler);
+        faultFreeSpanCount = countOwnSpans(faultFree);
+        readsDurations = handler.abandonsWork;
+        faultFreeMs = readsDurations && faultFree.isEnded() ? faultFree.durationMs : faultFreeSpanCount;
         if (caller != null) {
             header.setDepth(handler.getDepth())
                     .setPath(workspace.sites.formatPath(caller.witnessPath().site))
@@ -81,6 +96,21 @@ final class HandlerScripts {
         return faultFreeSpanCount + SPANS_PER_STUB * (script.getAttemptStubsCount() + script.getCallStubsCount());
     }
 
+    /** Estimates the virtual time of {@code script}'s run, as if no stubs overlapped. */
+    long estimateDurationMs(ProbePlan.Script script) {
+        return faultFreeMs
+                + sumDurationsMs(script.getAttemptStubsList())
+                + (ATTEMPTS_PER_CALL - 1) * sumDurationsMs(script.getCallStubsList());
+    }
+
+    private long sumDurationsMs(List<ProbePlan.Stub> stubs) {
+        return stubs.stream()
+                .mapToLong(stub -> stub.hasResult()
+                        ? stub.getDelayMs()
+                        : timeoutsMsByCall.getOrDefault(Invocation.getCallName(stub.getName()), 0L))
+                .sum();
+    }
+
     private static int countOwnSpans(Derivation run) {
         int count = 1;
         for (Derivation.Step step : run.steps) {
@@ -98,6 +128,7 @@ final class HandlerScripts {
         } else if (child instanceof Child.Rpc rpc) {
 
             String callName = Invocation.getCallName(rpc.spec.name());
+            timeoutsMsByCall.put(callName, (long) rpc.kind.timeoutMs());
             if (lastAttempts.put(callName, rpc) == null) {
                 addDefaultStub(callName, rpc);
             }
@@ -121,7 +152,8 @@ final class HandlerScripts {
             ProbePlan.Stub stub = createStub(name, attempt.rpc(), attempt.result(), attempt.durationMs());
             script.addAttemptStubs(stub);
             // Retries that nobody has seen get the same answer, which shows a whole chain of them in one round.
-            if (lastAttempts.get(Invocation.getCallName(name)) == attempt.rpc()) {
+            if (lastAttempts.get(Invocation.getCallName(name)) == attempt.rpc()
+                    && (stub.hasResult() || attempt.rpc().kind.timeoutMs() <= MAX_SPECULATIVE_TIMEOUT_MS)) {
                 script.addCallStubs(stub.toBuilder().setName(Invocation.getCallName(name)));
             }
         } else if (witness instanceof Witness.Assumption choice && choice.test() instanceof Child.CounterTest test) {
@@ -138,7 +170,7 @@ final class HandlerScripts {
         boolean timesOut = result == ResultTable.TIMEOUT && durationMs >= rpc.kind.timeoutMs();
         if (result != Derivation.UNKNOWN && !timesOut) {
             stub.setResult(workspace.graph.getResults().getName(result))
-                    .setDelayMs(Math.max(0, durationMs - 2 * rpc.kind.latencyMs()));
+                    .setDelayMs(readsDurations ? Math.max(0, durationMs - 2 * rpc.kind.latencyMs()) : 0);
         }
         return stub.build();
     }

@@ -122,6 +122,10 @@ final class IncompleteRuns {
         if (derived.undetermined && !(run.hasLostSpans() && isDerived(run.getLostSpans(), derived))) {
             covered.and(workspace.requestGroups.expandRequest(run.getRequestIndex()));
         }
+        if (covered.isEmpty()) {
+            // An earlier run of this set stands for the same requests.
+            return;
+        }
         uncovered.andNot(covered);
         List<Coverage> runs = coverages.computeIfAbsent(key, absent -> new ArrayList<>());
         runs.add(new Coverage(run, covered));

@@ -1,6 +1,5 @@
 package org.ldfi.solver.guarded;
 
-import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.StrategyContext;
@@ -9,37 +8,60 @@ import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
 import org.ldfi.solver.guarded.proto.Packing;
 
-/** Decides whether to pack, and how to size the solver jobs. Its choices affect time and cost, never the answer. */
+/**
+ * Decides how a round gathers its witnesses, and turns each {@link Question} into jobs. Its choices affect time and cost, never
+ * the answer. journal/rounds-without-probes.md has the measurements behind its constants.
+ */
 final class JobPlanner {
+    /** The work of deriving one set, in the units of {@link org.ldfi.lineage.graph.WorkMeter}. */
+    static final long WORK_PER_SET = 60;
+
     /** The packs of one round, if the workers are no reason to use more. Fewer packs collide more and add rounds. */
     private static final int PACKS_PER_ROUND = 128;
     /** Below this cost of an experiment, packing takes more solver time than it saves. */
     private static final double MIN_PACKED_EXPERIMENT_MS = 1;
-
+    /** From this cost on, a round takes longer than its planning. */
     private static final double MIN_SLOW_EXPERIMENT_MS = 2000;
+    /** Outside a wave each run costs time, so few witnesses share few packs. */
     private static final int MIN_WITNESSES_PER_PACK = 3;
-    private static final int WITNESSES_PER_IDLE_WORKER = 3;
-    /** The rest of a wave is left for confirmations, audits, solver jobs and workers that fail. */
+    /** The rest of a wave is left for confirmations and for workers that fail. */
     private static final double WAVE_SHARE = 0.94;
+    /** Other runs, such as confirmations, take at most this share of a wave from the lineage. */
+    private static final double MAX_DISPLACED_SHARE = 0.6;
 
+    /** With more planned witnesses than these, most searches would be stopped by their hypotheses. */
     private static final int SEARCH_DEFERRAL_COUNT = 160;
+
     private static final int SLOW_SEARCH_DEFERRAL_COUNT = 1500;
+
+    /** Each part repeats the bounds of the whole graph, and packs only its own witnesses. */
+    private static final int FEW_RULE_PARTS = 8;
+
     private static final int MANY_RULE_PARTS = 23;
+    private static final int STATES_PER_PART = 1000;
     private static final int LARGE_STATE_COUNT = 100_000;
 
     /** Keeps the work limit of a small graph above the cost of starting a job. */
     private static final int MIN_STATE_COUNT = 5000;
 
-    private static final int STATES_PER_JOB = 1000;
-    private static final int FEW_RULE_PARTS = 8;
     private static final long WORK_PER_STATE = 60;
+
+    /** A search that a slow round leaves unfinished finds its witness a round later, so it gets this many work limits. */
+    private static final int SLOW_WORK_FACTOR = 4;
+
+    /** About 8 CPU seconds: what the searches of one job may spend to find out whether the bounds suit a graph. */
+    private static final long MAX_TRIAL_WORK = 40_000_000;
+
+    /** Past either, gathering for all sizes at once holds up the smaller ones for too long. */
     private static final long MAX_JOINT_GATHER_WORK = 200_000_000;
+
     private static final int MAX_JOINT_GATHER_COUNT = 12;
-    private static final int MIN_PLANNED_CANDIDATES = 50;
+
+    /** From this many counter tests on, the bounds may be far slower than an enumeration. */
     private static final int MIN_PORTFOLIO_TEST_COUNT = 200;
 
-    /** The work of deriving one set, in the units of {@link WorkMeter}. */
-    static final long WORK_PER_SET = 60;
+    /** Packs hold so many witnesses that this many for each worker are observed in about one round. */
+    private static final int WITNESSES_PER_WORKER = 3;
 
     private final SearchOptions options;
     private final StrategyContext context;
@@ -48,23 +70,27 @@ final class JobPlanner {
     private long totalElapsedMs;
     private long batchCount;
 
-    /** The work of the rounds that have gathered for the same size without probes, and their number. */
+    /** The work of the rounds that have searched for the same size without probes, and their number. */
     private long gatherWork;
 
     private int gatherCount;
     private int lastGatheredSize;
 
-    /** Up to this size, the bounds of several rounds have cost more than deriving every set would. */
-    private int derivedSize = -1;
+    /** Up to this size, listings replace the bounds. Those up to {@link #listedSize} have begun. */
+    private int maxListedSize = -1;
 
+    private int listedSize;
     private boolean gathersBySize;
     private boolean prefersPortfolio;
     private boolean favorsEnumeration;
 
-    /** Whether planning has found all that it can find quickly, so that enumeration gathers the remaining witnesses. */
-    private boolean hasFinishedPlanning;
+    /** The runs of the current wave, or {@link Integer#MAX_VALUE} if a round is not one wave. */
+    private int waveSize = Integer.MAX_VALUE;
 
-    private int planningCount;
+    /** Of the last round: the planned witnesses in the campaign's scope, and the deferred runs that did not fit. */
+    private long lastRequiredCount;
+
+    private int lastDeferredCount;
 
     JobPlanner(SearchOptions options, StrategyContext context, LineageStore store) {
         this.options = options;
@@ -77,12 +103,52 @@ final class JobPlanner {
         totalElapsedMs += elapsedMs;
     }
 
-    void recordAnswer(JobAnswer answer) {
-        prefersPortfolio |= answer.getPrefersPortfolio();
-    }
-
     void recordWinner(JobBatch batch) {
         favorsEnumeration |= batch.isEnumerationFavored();
+    }
+
+    void recordWave(long requiredCount, int deferredCount) {
+        lastRequiredCount = requiredCount;
+        lastDeferredCount = deferredCount;
+    }
+
+    /** Returns whether {@code answer} shows that the bounds do not suit {@code question}. Later rounds then use another method. */
+    boolean rejectsMethod(Question question, JobAnswer answer, int nextSize) {
+        prefersPortfolio |= answer.getPrefersPortfolio();
+        boolean isTooWide =
+                answer.getHasWidenedGuards() && question instanceof Question.Gather && question.size() > nextSize;
+        gathersBySize |= isTooWide;
+        if (answer.getIsAbandoned() || (isTooWide && prefersPortfolio)) {
+            maxListedSize = options.maxFaults();
+        }
+        return isTooWide || answer.getIsAbandoned();
+    }
+
+    /** Records a finished {@link Question.Gather} that has found witnesses or probes. */
+    void recordGathering(JobBatch batch, boolean hasProbes) {
+        if (hasProbes || (isRoundExpensive() && batch.getCandidateCount() > SLOW_SEARCH_DEFERRAL_COUNT)) {
+            return;
+        }
+        if (batch.getSize() != lastGatheredSize) {
+            lastGatheredSize = batch.getSize();
+            gatherWork = 0;
+            gatherCount = 0;
+        }
+        gatherWork += batch.getWorkCount();
+        gatherCount++;
+        boolean isCostly = gatherWork > MAX_JOINT_GATHER_WORK;
+        // Each size would repeat the chain of rounds, which only cheap experiments allow.
+        gathersBySize |= !isRoundExpensive() && (isCostly || gatherCount > MAX_JOINT_GATHER_COUNT);
+        // Without probes, few counter tests are enough to keep the bounds from ever proving their hypotheses.
+        if ((shouldProbe() ? prefersPortfolio : isCostly)
+                && gatherWork > JobBatch.MIN_BOUNDS_WORK + batch.getPerturbationWork()) {
+            prefersPortfolio = true;
+            maxListedSize = options.maxFaults();
+        }
+        // Each round predicts more rounds, so the bounds may cost less and less of what deriving every set would.
+        if (!isRoundExpensive() && gatherWork > JobBatch.MIN_BOUNDS_WORK + batch.getExhaustiveWork() / gatherCount) {
+            maxListedSize = Math.max(maxListedSize, batch.getSize());
+        }
     }
 
     /** A round has up to about as many hypotheses as the lineage has states; idle workers run those for free. */
@@ -96,44 +162,6 @@ final class JobPlanner {
         };
     }
 
-    /** Returns the size to gather witnesses for. One round serves all sizes, unless that holds up the smaller ones. */
-    int chooseGatheredSize(int nextSize) {
-        return shouldPack() && !gathersBySize ? options.maxFaults() : nextSize;
-    }
-
-    void requireGatheringBySize() {
-        gathersBySize = true;
-        hasFinishedPlanning |= prefersPortfolio;
-    }
-
-    void recordPlanning(JobBatch batch) {
-        if (batch.getCandidateCount() < MIN_PLANNED_CANDIDATES || ++planningCount > MAX_JOINT_GATHER_COUNT) {
-            requireGatheringBySize();
-        }
-    }
-
-    /** Records a finished gathering that has found witnesses, and no probe. */
-    void recordGathering(JobBatch batch) {
-        if (batch.getSize() != lastGatheredSize) {
-            lastGatheredSize = batch.getSize();
-            gatherWork = 0;
-            gatherCount = 0;
-        }
-        gatherWork += batch.getWorkCount();
-        gatherCount++;
-        gathersBySize |= gatherWork > MAX_JOINT_GATHER_WORK || gatherCount > MAX_JOINT_GATHER_COUNT;
-        // Without probes, few counter tests are enough to keep the bounds from ever proving their hypotheses.
-        prefersPortfolio |=
-                gatherWork > MAX_JOINT_GATHER_WORK && !shouldProbe() && Double.isFinite(batch.getPerturbationWork());
-        if (prefersPortfolio && gatherWork > JobBatch.MIN_BOUNDS_WORK + batch.getPerturbationWork()) {
-            requireGatheringBySize();
-        }
-        // Without the bounds there are no packs, so only cheap experiments allow it. Each round predicts more rounds.
-        if (!isRoundExpensive() && gatherWork > JobBatch.MIN_BOUNDS_WORK + batch.getExhaustiveWork() / gatherCount) {
-            derivedSize = batch.getSize();
-        }
-    }
-
     boolean shouldProbe() {
         return store.offersProbes() && shouldPack();
     }
@@ -143,85 +171,141 @@ final class JobPlanner {
         return totalElapsedMs >= MIN_SLOW_EXPERIMENT_MS * experimentCount;
     }
 
-    /**
-     * @param isNextSize whether all smaller sizes are complete, and this one is not
-     * @param listing the last complete listing of {@code size}, if there is one
-     */
-    JobBatch openBatch(
-            JobKind kind, int size, boolean isFinal, boolean isNextSize, @Nullable UndeterminedSets listing) {
+    /** Returns the size to gather witnesses for. One round serves all sizes, unless that holds up the smaller ones. */
+    int chooseGatheredSize(int nextSize) {
+        return shouldPack() && !gathersBySize ? options.maxFaults() : nextSize;
+    }
 
-        // Without probes, most hypotheses behind counters are out of reach, and both planning and the bounds are slow
-        // to show it.
-        boolean avoidsBounds = hasFinishedPlanning || (prefersPortfolio && !shouldProbe());
-        boolean enumerates = kind == JobKind.GATHER
-                ? hasFinishedPlanning || size <= derivedSize
-                : kind == JobKind.PROVE && (avoidsBounds || size == 0);
-        int partCount =
-                enumerates || kind == JobKind.ENUMERATE || (kind == JobKind.PROVE && size <= 1) ? 1 : countRuleParts();
+    boolean shouldList(int size) {
+        return size <= maxListedSize;
+    }
+
+    /** Returns the largest size that a round lists from its start. */
+    int chooseListedSize(int nextSize) {
+        listedSize = Math.max(listedSize, nextSize);
+        return listedSize;
+    }
+
+    /**
+     * Returns whether the round lists the size after {@code size} too. That saves the rounds in which few witnesses of
+     * the smaller sizes are left. While many are, most of the larger sets would have to be derived again.
+     */
+    boolean extendListing(int size, int witnessCount) {
+        boolean isExtended = size < maxListedSize
+                && isRoundExpensive()
+                && shouldPack()
+                && witnessCount + (size + 1 < options.maxFaults() ? 0 : lastRequiredCount)
+                        <= (long) WITNESSES_PER_WORKER * context.getWorkerShare();
+        listedSize = isExtended ? size + 1 : size;
+        return isExtended;
+    }
+
+    /** Returns whether a round that gathers {@code witnessCount} witnesses for {@code size} is among the last, and leaves workers idle. */
+    boolean isNearEnd(int size, long witnessCount) {
+        return isRoundExpensive() && size == options.maxFaults() && witnessCount < context.getWorkerShare();
+    }
+
+    /** The jobs of a long proof occupy every worker, and must not delay a smaller size. In a wave, the lineage goes first. */
+    int getAuditPriority(int size) {
+        return waveSize < Integer.MAX_VALUE || size == options.maxFaults()
+                ? options.maxFaults() + 2
+                : JobTree.JOB_PRIORITY - 1;
+    }
+
+    /**
+     * Returns the most runs of the round, of which {@code awaitedCount} are open. If one wave of the workers is enough for a
+     * round of packs, a second wave is better spent on the next round.
+     */
+    int startWave(int awaitedCount) {
+        int share = context.getWorkerShare();
+        int otherCount = Math.min(context.countOpenRuns() - awaitedCount, (int) (MAX_DISPLACED_SHARE * share));
+        waveSize = shouldPack() && isRoundExpensive() && share >= PACKS_PER_ROUND
+                ? (int) (WAVE_SHARE * share) - otherCount
+                : Integer.MAX_VALUE;
+        return waveSize;
+    }
+
+    JobBatch openBatch(Question question) {
         Job.Builder template = Job.newBuilder()
-                .setKind(kind)
-                .setEnumerates(enumerates)
-                .setPlansOnly(kind == JobKind.GATHER && avoidsBounds && !enumerates)
-                .setSize(size)
+                .setSize(question.size())
                 .setWorkLimit((MIN_STATE_COUNT + Math.min(LARGE_STATE_COUNT, store.getStateCount())) * WORK_PER_STATE)
                 .setWorkPerSet(WORK_PER_SET)
                 .setMinPortfolioTestCount(MIN_PORTFOLIO_TEST_COUNT)
                 .setLineageVersion(store.getVersion())
                 .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++));
-        if (kind == JobKind.AUDIT) {
+        if (question instanceof Question.Enumerate enumeration) {
+            return openEnumeration(enumeration, template.setKind(JobKind.ENUMERATE));
+        }
+        int partCount = countRuleParts();
+        if (question instanceof Question.Audit) {
             // Smaller sizes get a smaller audit, since each is a verdict too.
-            template.setSampleCount(
-                    size == options.maxFaults() ? options.auditCount() : (options.auditCount() + 9) / 10);
-        } else if (kind == JobKind.GATHER && shouldPack() && hasFinishedPlanning) {
-            template.setPacking(Packing.newBuilder().setMinWitnessCount(1).setMaxPackCount(Integer.MAX_VALUE));
-        } else if (kind == JobKind.GATHER && shouldPack() && !enumerates) {
-            template.setPacking(planPacking(partCount)).setUsesProbes(shouldProbe());
-            if (getMaxRunsPerRound() < Integer.MAX_VALUE && options.warmProbes().isEmpty()) {
-                // A probe shows a new result to one handler in each round. Real faults show it to all callers at once.
-                template.setMaxWitnessedProbeCount(WITNESSES_PER_IDLE_WORKER * options.workerCount());
+            template.setKind(JobKind.AUDIT)
+                    .setSampleCount(
+                            question.size() == options.maxFaults()
+                                    ? options.auditCount()
+                                    : (options.auditCount() + 9) / 10);
+        } else if (question instanceof Question.Prove) {
+            partCount = question.size() <= 1 ? 1 : partCount;
+            limitSearches(template.setKind(JobKind.PROVE).setEnumerates(question.size() == 0));
+        } else if (question instanceof Question.Listing listing) {
+            template.setKind(JobKind.GATHER).setEnumerates(true).setListsSets(true);
+            if (shouldPack()) {
+                template.setPacking(Packing.getDefaultInstance());
+            }
+            partCount =
+                    listing.previous() == null ? 1 : listing.previous().addRechecks(template, options.workerCount());
+        } else if (question instanceof Question.Plan plan) {
+            Packing.Builder packing = planPacking(partCount).setPacksOnly(!isRoundExpensive());
+            plan.witnesses().writeTo(packing);
+            template.setKind(JobKind.GATHER).setPlansOnly(true).setPacking(packing);
+        } else {
+            limitSearches(template.setKind(JobKind.GATHER));
+            if (shouldPack()) {
+                template.setPacking(planPacking(partCount)).setUsesProbes(shouldProbe());
             }
         }
-        template.setListsSets(kind == JobKind.GATHER && enumerates && isNextSize && size > 0);
-        if (listing != null && (kind == JobKind.ENUMERATE || template.getListsSets())) {
-            template.setEnumerates(true).setRechecks(true).addAllRecheckedLists(listing.getLists());
-            partCount = listing.countJobs(options.workerCount());
-        }
-        JobBatch batch = new JobBatch(context, options.workerCount(), template.build(), partCount, isFinal);
-        if (favorsEnumeration && kind == JobKind.ENUMERATE) {
+        return new JobBatch(context, options.workerCount(), template.build(), partCount, false);
+    }
+
+    private JobBatch openEnumeration(Question.Enumerate question, Job.Builder template) {
+        int partCount =
+                question.listing() == null ? 1 : question.listing().addRechecks(template, options.workerCount());
+        JobBatch batch = new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
+        if (favorsEnumeration) {
             batch.setEnumerationFavored();
         }
-        if (prefersPortfolio && kind == JobKind.ENUMERATE && size > 0 && !template.getRechecks()) {
+        // Without probes, the bounds have been tried on the hypotheses, and no listing means that they were quick.
+        if (prefersPortfolio && (shouldProbe() || shouldList(0)) && question.size() > 0 && question.listing() == null) {
             // The first job of the bounds can take many seconds, in which the other workers would be idle.
             batch.startEnumeration();
         }
         return batch;
     }
 
-    /** Each part repeats the bounds of the whole graph, which only an expensive round or a large graph repays. */
+    /** Without probes, most hypotheses behind counters are out of reach, and the bounds may be too slow to show it. */
+    private void limitSearches(Job.Builder template) {
+        if (!shouldProbe()) {
+            template.setMaxTrialWork(MAX_TRIAL_WORK);
+            template.setWorkLimit(template.getWorkLimit()
+                    * (isRoundExpensive() && template.getKind() == JobKind.GATHER ? SLOW_WORK_FACTOR : 1));
+        }
+    }
+
     private int countRuleParts() {
-        int maxCount = gathersBySize || isRoundExpensive() || store.getStateCount() > LARGE_STATE_COUNT
-                ? MANY_RULE_PARTS
-                : FEW_RULE_PARTS;
-        return Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_JOB);
+        int maxCount = gathersBySize || store.getStateCount() > LARGE_STATE_COUNT ? MANY_RULE_PARTS : FEW_RULE_PARTS;
+        return Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
     }
 
-    /** If one wave of the workers is enough for a round of packs, a second wave is better spent on the next round. */
-    int getMaxRunsPerRound() {
-        return shouldPack() && isRoundExpensive() && options.workerCount() >= PACKS_PER_ROUND
-                ? (int) (WAVE_SHARE * options.workerCount())
-                : Integer.MAX_VALUE;
-    }
-
-    private Packing planPacking(int partCount) {
-        boolean fillsOneWave = getMaxRunsPerRound() < Integer.MAX_VALUE;
+    private Packing.Builder planPacking(int partCount) {
+        boolean fillsOneWave = waveSize < Integer.MAX_VALUE;
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
-        int waveCount = getMaxRunsPerRound();
+        int spreadCount = savesRounds ? waveSize - Math.min(lastDeferredCount, waveSize / 2) : PACKS_PER_ROUND;
         return Packing.newBuilder()
-                .setPackCount((savesRounds ? waveCount : PACKS_PER_ROUND) / partCount)
+                .setPackCount(spreadCount / partCount)
                 .setMinWitnessCount(savesRounds ? 1 : MIN_WITNESSES_PER_PACK)
-                .setMaxPackCount(fillsOneWave ? waveCount / partCount : Integer.MAX_VALUE)
+                .setMaxPackCount(fillsOneWave ? waveSize / partCount : Integer.MAX_VALUE)
+                .setSpeculates(fillsOneWave)
                 .setSearchDeferralCount(
-                        (isRoundExpensive() ? SLOW_SEARCH_DEFERRAL_COUNT : SEARCH_DEFERRAL_COUNT) / partCount)
-                .build();
+                        (isRoundExpensive() ? SLOW_SEARCH_DEFERRAL_COUNT : SEARCH_DEFERRAL_COUNT) / partCount);
     }
 }

@@ -7,7 +7,6 @@ import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
-import org.ldfi.solver.guarded.proto.ProposedRun;
 import org.ldfi.solver.guarded.proto.Subproblem;
 
 /** Solves one job. */
@@ -123,23 +122,7 @@ final class JobSolver {
                 .setCandidateCount(answer.message.getCandidateCount()
                         + candidates.getCandidates().size());
         if (job.getKind() == JobKind.GATHER) {
-            Packer.packCandidates(workspace, job, candidates.getCandidates()).forEach(pack -> addRuns(workspace, pack));
-        }
-    }
-
-    private void addRuns(Workspace workspace, Packer.Pack pack) {
-        boolean isPacked = pack.witnessCount > 1 || !workspace.isInScope(pack.faults, workspace.options.maxFaults());
-        for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
-            ProposedRun.Builder run = answer.addRun(workspace, request, pack.faults)
-                    .setSize(pack.size)
-                    .setPacked(isPacked);
-            if (job.getEnumerates()) {
-                pack.claims
-                        .longStream()
-                        .sorted()
-                        .limit(job.hasPacking() ? Long.MAX_VALUE : 1)
-                        .forEach(run::addHypothesisKeys);
-            }
+            Packer.proposeRuns(workspace, job, candidates.getCandidates(), answer);
         }
     }
 }

@@ -15,22 +15,19 @@ import org.ldfi.solver.guarded.proto.Subproblem;
 import org.ldfi.solver.guarded.proto.UndeterminedGroup;
 
 /**
- * Collects witnesses without the bounds, and lists on the way each set of the job's size that fails or is undetermined. No other
- * set can change with the lineage, so later rounds only derive the undetermined ones again.
+ * Collects witnesses without the bounds, and lists on the way each set of the job's size that fails, and each set that is undetermined.
+ * Only the latter and their supersets can change with the lineage, so later rounds search only those.
  */
 final class ListingGoal implements Goal {
     private final Workspace workspace;
-    private final int size;
     private final AnyHypothesisGoal witnesses;
     private final FailureGoal failures;
     private final Map<IntList, BitSet> classesBySet = new LinkedHashMap<>();
-    private boolean hasSmallerSet;
 
     private ListingGoal(Workspace workspace, Job job, CandidateSet candidates) {
         this.workspace = workspace;
-        size = job.getSize();
         witnesses = new AnyHypothesisGoal(workspace, job, candidates);
-        failures = new FailureGoal(workspace, size);
+        failures = new FailureGoal(workspace, job.getSize());
     }
 
     /** Adds the job's failing and undetermined sets to {@code answer}, and returns the subproblems that it leaves. */
@@ -54,11 +51,7 @@ final class ListingGoal implements Goal {
         if (status == Workspace.Status.UNDETERMINED
                 && !workspace.subsets.hasSubset(classIndex, subset -> subset == Workspace.Status.FAIL)) {
             IntList faults = new IntArrayList(workspace.scenario.getInjectedFaults());
-            if (faults.size() == size) {
-                classesBySet.computeIfAbsent(faults, absent -> new BitSet()).set(classIndex);
-            } else {
-                hasSmallerSet = true;
-            }
+            classesBySet.computeIfAbsent(faults, absent -> new BitSet()).set(classIndex);
         }
     }
 
@@ -68,12 +61,13 @@ final class ListingGoal implements Goal {
     }
 
     private void addUndeterminedSets(AnswerBuilder answer) {
-        answer.message.setHasSmallerUndeterminedSet(answer.message.getHasSmallerUndeterminedSet() || hasSmallerSet);
-        Map<BitSet, UndeterminedGroup.Builder> groups = new HashMap<>();
+        record GroupKey(int size, BitSet classes) {}
+        Map<GroupKey, UndeterminedGroup.Builder> groups = new HashMap<>();
         classesBySet.forEach((faults, classes) -> groups.computeIfAbsent(
-                        classes,
+                        new GroupKey(faults.size(), classes),
                         absent -> answer.message
                                 .addUndeterminedGroupsBuilder()
+                                .setSize(faults.size())
                                 .setSeed(workspace.domain.seed())
                                 .setRequests(SolverCodec.encodeBitSet(workspace.listRequests(classes))))
                 .addAllFaults(answer.encodeFaults(workspace, faults)));

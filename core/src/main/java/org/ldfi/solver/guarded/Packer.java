@@ -1,20 +1,22 @@
 package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.model.Fault;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.Packing;
+import org.ldfi.solver.guarded.proto.ProposedRun;
 
 /**
  * Joins witnesses into runs. A witness joins a pack only if the lineage predicts that the pack then reaches the
@@ -44,104 +46,192 @@ final class Packer {
     /** Retries of nested calls multiply, so a pack may have only this many times the spans of the fault-free run. */
     static final int MAX_SPAN_GROWTH = 5;
     /** The rejections after which a pack counts as full. */
-    private static final int MAX_REJECTIONS = 48;
+    private static final int MAX_REJECTIONS = 100;
 
     private final Workspace workspace;
     private final float maxSpanCount;
-    private final Deque<Candidate> queue = new ArrayDeque<>();
     private final List<Pack> packs = new ArrayList<>();
 
+    /** The candidates in the order in which they start packs, and in that in which they join one. */
+    private final List<Candidate> seeds = new ArrayList<>();
+
+    private final List<Candidate> joiners = new ArrayList<>();
+
+    /** The claims of the candidates that no pack has yet. */
+    private final LongSet openKeys = new LongOpenHashSet();
+
+    /** Candidates with more faults than this are not packed yet. */
+    private int maxFaultCount;
+
     /** The hypotheses, the predicted run and the most hypotheses of the pack that is being extended. */
-    private ReachedHypotheses reached = new ReachedHypotheses();
+    private final ReachedHypotheses reached;
 
     private Derivation packRun;
     private int packLimit;
 
     private Packer(Workspace workspace) {
         this.workspace = workspace;
+        reached = new ReachedHypotheses(workspace.graph);
         workspace.scenario.replaceInjected(IntList.of());
         packRun = workspace.predictRun(0);
         maxSpanCount = MAX_SPAN_GROWTH * packRun.spanCount;
     }
 
-    /** Packs {@code candidates} as the job says, smallest first. Those that do not fit wait for the next round. */
-    static List<Pack> packCandidates(Workspace workspace, Job job, List<Candidate> candidates) {
-        if (!job.hasPacking()) {
-            return candidates.stream().map(Pack::new).toList();
-        }
-        Packer packer = new Packer(workspace);
-        List<Candidate> ordered = new ArrayList<>(candidates);
-        // Neighbours in the tree tend to exclude each other.
-        Collections.shuffle(ordered, new Random(job.getRandomSeed()));
-        ordered.sort(
-                Comparator.comparingInt(candidate -> Math.min(candidate.faults().size(), job.getSize())));
-        List<Pack> singles = new ArrayList<>();
-        for (Candidate candidate : ordered) {
-            if (packer.mustRunAlone(candidate)) {
-                singles.add(new Pack(candidate));
+    /** Adds the runs of {@code candidates} to {@code answer}, packed as the job says. Those that do not fit wait for the next round. */
+    static void proposeRuns(Workspace workspace, Job job, List<Candidate> candidates, AnswerBuilder answer) {
+        List<Candidate> packable = new ArrayList<>();
+        int singleCount = answer.message.getProbesCount();
+        for (Candidate candidate : candidates) {
+            if (job.hasPacking() && !job.getListsSets() && !mustRunAlone(workspace, candidate)) {
+                packable.add(candidate);
             } else {
-                packer.queue.add(candidate);
+                addRuns(workspace, job, new Pack(candidate), answer);
+                singleCount += mayLoseEvidence(workspace, candidate.claims()) ? 0 : 1;
             }
         }
-        Packing packing = job.getPacking();
-        int maxCount = Math.max(packing.getMaxPackCount() / 2, packing.getMaxPackCount() - singles.size());
-        int spreadCount = Math.min(packing.getPackCount(), packer.queue.size() / packing.getMinWitnessCount());
-        packer.fillPacks(Math.min(spreadCount, maxCount), maxCount);
-        return Stream.concat(singles.stream(), packer.packs.stream()).toList();
+        answer.message.setRequiredCount(answer.message.getRequiredCount()
+                + (int) candidates.stream()
+                        .filter(candidate -> candidate.faults().size() <= job.getSize())
+                        .count());
+        if (!packable.isEmpty()) {
+            List<Pack> packs = new Packer(workspace).packCandidates(job, packable, singleCount);
+            packs.forEach(pack -> addRuns(workspace, job, pack, answer));
+        }
     }
 
-    private boolean mustRunAlone(Candidate candidate) {
+    private static void addRuns(Workspace workspace, Job job, Pack pack, AnswerBuilder answer) {
+        boolean mayLoseEvidence = mayLoseEvidence(workspace, pack.claims);
+        // If a run with these claims has lost its evidence, the speculative faults may have been the cause.
+        List<Fault> retries = job.getPacking().getSpeculates()
+                        && pack.claims
+                                .longStream()
+                                .allMatch(key -> workspace.incompleteRuns.getPackLimit(key) == Integer.MAX_VALUE)
+                ? RetrySpeculation.listFaults(workspace, pack, job)
+                : List.of();
+        boolean isPacked = pack.witnessCount > 1
+                || !retries.isEmpty()
+                || !workspace.isInScope(pack.faults, workspace.options.maxFaults());
+        for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
+            ProposedRun.Builder run = answer.addRun(workspace, request, pack.faults)
+                    .setSize(pack.size)
+                    .setPacked(isPacked)
+                    .setIsDeferrable(mayLoseEvidence);
+            retries.forEach(fault -> run.addFaults(answer.encodeFault(fault)));
+            if (job.getEnumerates() && !mayLoseEvidence) {
+                // The jobs of an enumeration meet the same hypotheses, and the coordinator keeps one run for each.
+                pack.claims
+                        .longStream()
+                        .sorted()
+                        .limit(job.hasPacking() ? Long.MAX_VALUE : 1)
+                        .forEach(run::addHypothesisKeys);
+            }
+        }
+    }
+
+    /** Such a run settles only its own set, so every witness of its hypothesis is needed. */
+    private static boolean mayLoseEvidence(Workspace workspace, LongCollection claims) {
+        return claims.longStream().anyMatch(key -> workspace.incompleteRuns.getWitnessQuota(key) > 1);
+    }
+
+    private List<Pack> packCandidates(Job job, List<Candidate> candidates, int singleCount) {
+        seeds.addAll(candidates);
+        seeds.forEach(candidate -> openKeys.addAll(candidate.claims()));
+        Collections.shuffle(seeds, new Random(job.getRandomSeed()));
+        joiners.addAll(seeds);
+        // A handler near the entry runs once in a pack, so its hypotheses need the most packs.
+        seeds.sort(
+                Comparator.comparingInt(candidate -> candidate.target().rule().getDepth()));
+        // A fault cannot change what precedes it.
+        joiners.sort(Comparator.comparingLong(candidate -> candidate.target().timeMs()));
+        Packing packing = job.getPacking();
+        int maxCount = Math.max(Math.max(1, packing.getMaxPackCount() / 4), packing.getMaxPackCount() - singleCount);
+        int spreadCount =
+                Math.min(maxCount, Math.min(packing.getPackCount(), seeds.size() / packing.getMinWitnessCount()));
+        // A larger witness only saves a proof, so it gets what the others leave of the runs and of their retry budgets.
+        maxFaultCount = job.getSize();
+        fillPacks(spreadCount, maxCount);
+        maxFaultCount = Integer.MAX_VALUE;
+        fillPacks(spreadCount, maxCount);
+        return packs;
+    }
+
+    private static boolean mustRunAlone(Workspace workspace, Candidate candidate) {
         return candidate.claims().isEmpty()
                 || candidate.decidesOutcome()
+                || mayLoseEvidence(workspace, candidate.claims())
                 || workspace.mayHideOpaqueChild(candidate.faults())
                 || candidate.claims().longStream().anyMatch(key -> workspace.incompleteRuns.getPackLimit(key) <= 1);
     }
 
+    private boolean isOpen(Candidate candidate) {
+        return candidate.faults().size() <= maxFaultCount && hasOpenClaim(candidate, key -> true);
+    }
+
+    private boolean hasOpenClaim(Candidate candidate, LongPredicate isSelected) {
+        for (int index = 0; index < candidate.claims().size(); index++) {
+            long key = candidate.claims().getLong(index);
+            if (openKeys.contains(key) && isSelected.test(key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Sparse packs are predicted better, so it first spreads the witnesses evenly over {@code spreadCount} packs. */
     private void fillPacks(int spreadCount, int maxCount) {
-        while (packs.size() < spreadCount && !queue.isEmpty()) {
-            int share = (queue.size() - 1) / (spreadCount - packs.size()) + 1;
-            extendPack(openPack(), share - 1);
+        while (packs.size() < spreadCount && openPack()) {
+            long openCount = seeds.stream().filter(this::isOpen).count();
+            extendPack(packs.get(packs.size() - 1), (int) (openCount / (spreadCount - packs.size() + 1)));
         }
         for (Pack pack : packs) {
-            extendPack(pack, Integer.MAX_VALUE);
+            if (seeds.stream().anyMatch(this::isOpen)) {
+                extendPack(pack, Integer.MAX_VALUE);
+            }
         }
-        while (packs.size() < maxCount && !queue.isEmpty()) {
-            extendPack(openPack(), Integer.MAX_VALUE);
+        while (packs.size() < maxCount && openPack()) {
+            extendPack(packs.get(packs.size() - 1), Integer.MAX_VALUE);
         }
     }
 
-    private Pack openPack() {
-        Candidate first = queue.remove();
-        Pack pack = new Pack(first);
-        packs.add(pack);
-        return pack;
+    /** Returns false if no candidate is left. */
+    private boolean openPack() {
+        Candidate seed = seeds.stream().filter(this::isOpen).findFirst().orElse(null);
+        if (seed != null) {
+            packs.add(new Pack(seed));
+            openKeys.removeAll(seed.claims());
+        }
+        return seed != null;
     }
 
     private void extendPack(Pack pack, int maxJoinCount) {
-        if (queue.isEmpty() || maxJoinCount == 0) {
-            return;
-        }
         workspace.scenario.replaceInjected(pack.faults);
         packRun = workspace.predictRun(pack.classIndex);
-        reached = new ReachedHypotheses();
-        packLimit = reached.replaceRun(packRun)
-                .longStream()
-                .mapToInt(workspace.incompleteRuns::getPackLimit)
-                .min()
-                .orElse(Integer.MAX_VALUE);
+        reached.replaceRun(packRun);
+        packLimit = Integer.MAX_VALUE;
+        for (long key : reached.listKeys()) {
+            packLimit = Math.min(packLimit, workspace.incompleteRuns.getPackLimit(key));
+            claimIfOpen(pack, key);
+        }
         int joinCount = 0;
         int rejectionCount = 0;
-        for (int left = queue.size(); left > 0 && joinCount < maxJoinCount && rejectionCount < MAX_REJECTIONS; left--) {
-            Candidate candidate = queue.remove();
-            if (candidate.followsRequest() != pack.followsRequest) {
-                queue.add(candidate);
-            } else if (joinPack(pack, candidate)) {
-                joinCount++;
-            } else {
-                queue.add(candidate);
-                rejectionCount++;
+        for (Candidate candidate : joiners) {
+            if (joinCount >= maxJoinCount || rejectionCount >= MAX_REJECTIONS) {
+                return;
+            } else if (candidate.followsRequest() == pack.followsRequest
+                    && isOpen(candidate)
+                    && reached.reachesHandler(candidate.anchor())) {
+                if (joinPack(pack, candidate)) {
+                    joinCount++;
+                } else {
+                    rejectionCount++;
+                }
             }
+        }
+    }
+
+    private void claimIfOpen(Pack pack, long key) {
+        if (openKeys.remove(key)) {
+            pack.claims.add(key);
         }
     }
 
@@ -156,7 +246,6 @@ final class Packer {
             pack.faults = faults;
             pack.size = Math.min(pack.size, candidate.faults().size());
             pack.witnessCount++;
-            pack.claims.addAll(candidate.claims());
         } else {
             added.forEach(fault -> workspace.scenario.setInjected(fault, false));
         }
@@ -167,7 +256,8 @@ final class Packer {
     private boolean reachesClaims(Derivation run, Pack pack, Candidate candidate) {
         int limit = packLimit;
         boolean keepsClaims = true;
-        for (LongIterator keys = reached.replaceRun(run).iterator(); keys.hasNext(); ) {
+        LongList changedKeys = reached.replaceRun(run);
+        for (LongIterator keys = changedKeys.iterator(); keys.hasNext(); ) {
             long key = keys.nextLong();
             if (reached.contains(key)) {
                 limit = Math.min(limit, workspace.incompleteRuns.getPackLimit(key));
@@ -175,12 +265,11 @@ final class Packer {
                 keepsClaims &= !pack.claims.contains(key);
             }
         }
-        boolean fits = keepsClaims
-                && reached.size() <= limit
-                && candidate.claims().longStream().allMatch(reached::contains);
+        boolean fits = keepsClaims && reached.size() <= limit && hasOpenClaim(candidate, reached::contains);
         if (fits) {
             packRun = run;
             packLimit = limit;
+            changedKeys.longStream().filter(reached::contains).forEach(key -> claimIfOpen(pack, key));
         } else {
             reached.replaceRun(packRun);
         }

@@ -17,7 +17,7 @@ final class Parts {
     }
 
     static boolean containsHypothesis(Job job, WitnessPathMap.Proposal proposal) {
-        return contains(job.getRules(), proposal.hypothesisKey());
+        return contains(job.getRules(), proposal.partKey());
     }
 
     static boolean containsRule(Job job, Rule rule) {

@@ -32,6 +32,14 @@ final class ProbePlanner {
     /** The least limit on the spans of one probe. */
     private static final int MIN_SPAN_LIMIT = 500;
 
+    /** The virtual time of one probe. Below the first, a split saves too little; the second keeps it within the experiment timeout. */
+    private static final long MIN_DURATION_LIMIT_MS = 1000;
+
+    private static final long MAX_DURATION_LIMIT_MS = 60_000;
+
+    /** The share of a wave that probes may take. The rest is for packs. */
+    private static final int PROBE_PERCENT = 50;
+
     private final Workspace workspace;
     private final Job job;
     private final Map<Rule, HandlerScripts> scriptsByHandler = new LinkedHashMap<>();
@@ -82,21 +90,40 @@ final class ProbePlanner {
         }
         addWarmScripts(proposals, answer);
         float spanLimit = Math.max(MIN_SPAN_LIMIT, Packer.MAX_SPAN_GROWTH * workspace.predictRun(0).spanCount);
+        long limitMs = chooseDurationLimitMs();
         float spanCount = Float.POSITIVE_INFINITY;
+        long durationMs = 0;
         ProbePlan.Builder probe = ProbePlan.newBuilder();
         for (HandlerScripts scripts : scriptsByHandler.values()) {
             ProbePlan.Handler.Builder handler = null;
             for (ProbePlan.Script script : scripts.getScripts()) {
-                if (spanCount + scripts.estimateSpanCount(script) > spanLimit) {
+                if (spanCount + scripts.estimateSpanCount(script) > spanLimit
+                        || (durationMs > 0 && durationMs + scripts.estimateDurationMs(script) > limitMs)) {
                     probe = answer.addProbesBuilder().setSeed(workspace.domain.seed());
                     spanCount = 0;
+                    durationMs = 0;
                     handler = null;
                 }
                 handler = handler == null ? probe.addHandlersBuilder().mergeFrom(scripts.buildHeader()) : handler;
                 handler.addScripts(script);
                 spanCount += scripts.estimateSpanCount(script);
+                durationMs += scripts.estimateDurationMs(script);
             }
         }
+    }
+
+    /** A round lasts as long as its longest probe, so idle workers share its sessions. Otherwise the fixed price counts most. */
+    private long chooseDurationLimitMs() {
+        if (!job.getPacking().getSpeculates()) {
+            return MAX_DURATION_LIMIT_MS;
+        }
+        long totalMs = scriptsByHandler.values().stream()
+                .mapToLong(scripts -> scripts.getScripts().stream()
+                        .mapToLong(scripts::estimateDurationMs)
+                        .sum())
+                .sum();
+        int probeCount = Math.max(1, job.getPacking().getMaxPackCount() * PROBE_PERCENT / 100);
+        return Math.min(MAX_DURATION_LIMIT_MS, Math.max(MIN_DURATION_LIMIT_MS, totalMs / probeCount));
     }
 
     /** An earlier campaign's scripts reach hypotheses that this one would discover only in later rounds. */

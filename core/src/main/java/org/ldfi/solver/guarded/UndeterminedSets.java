@@ -2,9 +2,15 @@ package org.ldfi.solver.guarded;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
@@ -35,17 +41,39 @@ final class UndeterminedSets {
         }
     }
 
-    /** Returns whether the lists hold every set of the size that may be minimal and failing, and that the batch has not reported. */
+    /** Returns whether the lists hold a subset of every set of the size that may be minimal and failing, and that the batch has not reported. */
     boolean isComplete() {
         return isComplete;
     }
 
-    List<SetList> getLists() {
-        return lists;
+    /** Makes the jobs of {@code template} search only these sets and their supersets, and returns how many jobs should share them. */
+    int addRechecks(Job.Builder template, int workerCount) {
+        template.setEnumerates(true).setRechecks(true).addAllRecheckedLists(lists);
+        return (int) Math.max(1, Math.min(lists.size(), Math.max(workerCount, byteCount / BYTES_PER_JOB)));
     }
 
-    int countJobs(int workerCount) {
-        return (int) Math.max(1, Math.min(lists.size(), Math.max(workerCount, byteCount / BYTES_PER_JOB)));
+    /** Returns up to {@code count} random sets, each for a random one of its requests. */
+    List<Experiment> sampleExperiments(SearchOptions options, int count) {
+        SplittableRandom random = new SplittableRandom(byteCount);
+        Set<Experiment> experiments = new LinkedHashSet<>();
+        for (int index = 0; index < count && !lists.isEmpty(); index++) {
+            SetList list = lists.get(random.nextInt(lists.size()));
+            UndeterminedGroup group = list.getGroups(random.nextInt(list.getGroupsCount()));
+            int start = random.nextInt(countSets(group)) * group.getSize();
+            int[] requests =
+                    SolverCodec.decodeBitSet(group.getRequests()).stream().toArray();
+            experiments.add(new Experiment(
+                    group.getSeed(),
+                    options.requests().get(requests[random.nextInt(requests.length)]),
+                    FaultSet.parse(group.getFaultsList().subList(start, start + group.getSize()).stream()
+                            .map(list::getFaultIds)
+                            .toList())));
+        }
+        return List.copyOf(experiments);
+    }
+
+    private static int countSets(UndeterminedGroup group) {
+        return group.getSize() == 0 ? 1 : group.getFaultsCount() / group.getSize();
     }
 
     /** Injects each set that {@code job} rechecks in the domain of {@code workspace}, and gives its classes to {@code visitor}. */
@@ -55,8 +83,9 @@ final class UndeterminedSets {
                     list.getFaultIdsList().stream().map(Fault::parse).toList();
             for (UndeterminedGroup group : list.getGroupsList()) {
                 BitSet classes = findClasses(workspace, group);
-                for (int start = 0; start < group.getFaultsCount() && !classes.isEmpty(); start += job.getSize()) {
-                    List<Integer> indexes = group.getFaultsList().subList(start, start + job.getSize());
+                for (int index = 0; index < countSets(group) && !classes.isEmpty(); index++) {
+                    List<Integer> indexes =
+                            group.getFaultsList().subList(index * group.getSize(), (index + 1) * group.getSize());
                     workspace.scenario.replaceInjected(
                             workspace.sites.toNumbers(FailureReporter.decodeFaults(faults, indexes)));
                     visitor.accept(classes);

@@ -27,6 +27,11 @@ final class WitnessPath {
     /** An assumed counter threshold takes further faults that the witness does not name. */
     private static final int ASSUMPTION_COST = 16;
 
+    /** The target's time is part of an experiment's price, so a crash is better than waiting for a long timeout. */
+    private static final long MS_PER_COST = 2000;
+
+    private static final long MAX_TIME_COST = 4;
+
     final Site site;
 
     /** Ranks witness paths; lower is more likely to be real. */
@@ -54,7 +59,10 @@ final class WitnessPath {
 
     /** A path fault acts in one span, so it disturbs the other witnesses of a pack less than a crash does. */
     static int getCost(Bound bound) {
-        return 4 * bound.getPathFaultCount() + 5 * bound.getSharedCount() + ASSUMPTION_COST * bound.getAssumedCount();
+        return 4 * bound.getPathFaultCount()
+                + 5 * bound.getSharedCount()
+                + ASSUMPTION_COST * bound.getAssumedCount()
+                + (int) Math.min(MAX_TIME_COST, bound.getMinMs() / MS_PER_COST);
     }
 
     /** Returns whether the witness path assumes no true counter test, and takes few faults. */

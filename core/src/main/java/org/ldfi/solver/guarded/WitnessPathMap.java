@@ -1,6 +1,8 @@
 package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -13,11 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
+import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
+import org.ldfi.solver.guarded.bounds.Bound;
 import org.ldfi.solver.guarded.bounds.Costs;
 import org.ldfi.solver.guarded.proto.Job;
 
@@ -26,8 +31,12 @@ import org.ldfi.solver.guarded.proto.Job;
  * jobs of a process share it, so a site of a witness path must be {@linkplain SiteTree#importSite imported}.
  */
 final class WitnessPathMap {
-    /** A witness path to a hypothesis. */
-    record Proposal(Rule rule, long hypothesisKey, WitnessPath witnessPath) {}
+    /**
+     * A witness path to a hypothesis.
+     *
+     * @param partKey chooses the job that plans it. Witnesses with the same crash go to one job, since one run serves many.
+     */
+    record Proposal(Rule rule, long hypothesisKey, long partKey, WitnessPath witnessPath) {}
 
     /** {@code costs} are those of all the ways to start the rule. */
     private record Entry(Rule rule, long context, WitnessPath witnessPath, Costs costs) {}
@@ -35,6 +44,7 @@ final class WitnessPathMap {
     private final int size;
     private final boolean isComplete;
     private final List<Proposal> proposals = new ArrayList<>();
+    private final Long2LongMap partKeys = new Long2LongOpenHashMap();
     private final Map<Rule, LongSet> hypothesisKeysByRule = new HashMap<>();
     private final Map<Counter, List<WitnessPath>> additionWitnessPaths = new HashMap<>();
     private final Map<Rule, List<WitnessPath>> retryWitnessPaths = new HashMap<>();
@@ -86,6 +96,10 @@ final class WitnessPathMap {
         return widenedRules;
     }
 
+    long getPartKey(long hypothesisKey) {
+        return partKeys.getOrDefault(hypothesisKey, hypothesisKey);
+    }
+
     LongSet getHypothesisKeys(Rule rule) {
         return hypothesisKeysByRule.getOrDefault(rule, LongSet.of());
     }
@@ -109,8 +123,16 @@ final class WitnessPathMap {
         }
         for (RuleSummary.OpenHypothesis hypothesis : summary.hypotheses()) {
             if (entry.costs().combine(hypothesis.costs(), size).isPossible()) {
-                proposals.add(
-                        new Proposal(rule, hypothesis.key(), entry.witnessPath().extend(hypothesis.cheapest(), null)));
+                Bound cheapest = hypothesis.cheapest();
+                long partKey = cheapest.getSharedCount() == 1
+                        ? Keys.combine(Bits.listIndexes(cheapest.getSharedFaults())[0], 0)
+                        : hypothesis.key();
+                partKeys.putIfAbsent(hypothesis.key(), partKey);
+                proposals.add(new Proposal(
+                        rule,
+                        hypothesis.key(),
+                        partKeys.get(hypothesis.key()),
+                        entry.witnessPath().extend(hypothesis.cheapest(), null)));
                 hypothesisKeysByRule
                         .computeIfAbsent(rule, absent -> new LongLinkedOpenHashSet(2))
                         .add(hypothesis.key());

@@ -29,6 +29,9 @@ final class WitnessPlanner {
     private static final int MAX_MID_RUN_CRASH_RANKS = 8;
     private static final int MAX_REPEATED_ADDITIONS = 8;
 
+    /** About one CPU second, after which a job plans no more witnesses of true counter tests. */
+    private static final long MAX_COUNTER_WORK = 5_000_000;
+
     private final Workspace workspace;
     private final Job job;
     private final WitnessPathMap witnessPaths;
@@ -58,8 +61,14 @@ final class WitnessPlanner {
     }
 
     void planWitnesses(CandidateSet candidates, Predicate<WitnessPathMap.Proposal> isSelected) {
+        // The proposals of true counter tests come last. Most are out of reach, and each failure takes many
+        // derivations.
+        long maxWorkCount = workspace.getWorkCount() + MAX_COUNTER_WORK;
         for (WitnessPathMap.Proposal proposal : witnessPaths.getProposals()) {
-            if (job.getKind() == JobKind.PROVE && !candidates.getCandidates().isEmpty()) {
+            if (!proposal.witnessPath().isCheap() && workspace.getWorkCount() > maxWorkCount) {
+                return;
+            } else if (job.getKind() == JobKind.PROVE
+                    && !candidates.getCandidates().isEmpty()) {
                 return;
             } else if (isSelected.test(proposal) && candidates.needsWitness(proposal.hypothesisKey())) {
                 checkProposal(proposal, candidates);
@@ -77,12 +86,23 @@ final class WitnessPlanner {
         if (!candidates.isWorthRunning(witness.classIndex, hypotheses)) {
             return;
         }
-        if (Parts.contains(job.getRules(), key)) {
-            hypotheses.removeIf(hypothesis -> !Parts.contains(job.getRules(), hypothesis.key()));
-            candidates.addInjected(witness.classIndex, hypotheses);
+        if (Parts.containsHypothesis(job, proposal)) {
+            hypotheses.sort(Comparator.comparing(hypothesis -> hypothesis.key() != key));
+            hypotheses.removeIf(
+                    hypothesis -> !Parts.contains(job.getRules(), witnessPaths.getPartKey(hypothesis.key())));
+            candidates.addInjected(witness.classIndex, hypotheses, findAnchor(proposal.witnessPath()));
         } else {
             candidates.markWitnessed(key);
         }
+    }
+
+    /** Returns the innermost handler that {@code witnessPath} enters before its first fault. */
+    private Rule findAnchor(WitnessPath witnessPath) {
+        WitnessPath.HandlerWitnessPath caller = witnessPath.caller;
+        while (caller != null && caller.witnessPath().cost > 0) {
+            caller = caller.witnessPath().caller;
+        }
+        return caller == null ? workspace.graph.getRoot() : caller.rpc().handler.rule;
     }
 
     /** Returns the repair that has reached the hypothesis {@code key} and left its faults injected, or null. */

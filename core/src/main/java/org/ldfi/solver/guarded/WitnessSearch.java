@@ -14,6 +14,9 @@ import org.ldfi.solver.guarded.proto.Subproblem;
 
 /** Finds the witnesses of one job: first by planning, and then by a search for each rule that still has hypotheses. */
 final class WitnessSearch {
+    /** A probe reaches the same hypothesis without waiting for long timeouts. */
+    private static final long MAX_WITNESSED_PROBE_MS = 3000;
+
     private final Workspace workspace;
     private final Job job;
     private final CandidateSet candidates;
@@ -31,7 +34,10 @@ final class WitnessSearch {
      * @param answer receives the probes
      */
     List<Subproblem> findWitnesses(boolean isSmall, JobAnswer.Builder answer) {
-        if (!workspace.usesBounds(job)) {
+        ListedWitnesses.addCandidates(workspace, job, candidates);
+        if (job.getPlansOnly() && (job.getPacking().getPacksOnly() || !workspace.usesBounds(job))) {
+            return List.of();
+        } else if (!workspace.usesBounds(job)) {
             return BranchAndBound.search(
                     workspace, new AnyHypothesisGoal(workspace, job, candidates), job, workspace.getAllClasses());
         }
@@ -41,47 +47,66 @@ final class WitnessSearch {
         }
         answer.setHasWidenedGuards(
                 answer.getHasWidenedGuards() || !witnessPaths.getWidenedRules().isEmpty());
-        if (job.getPlansOnly()) {
-            new WitnessPlanner(workspace, job, witnessPaths)
-                    .planWitnesses(
-                            candidates,
-                            proposal -> Parts.containsHypothesis(job, proposal)
-                                    && proposal.witnessPath().isCheap());
-            return List.of();
-        }
         ProbePlanner probes = new ProbePlanner(workspace, job);
         if (witnessPaths.getProposals().stream().anyMatch(probes::isProbed)) {
             // The searches wait for a later round, which knows more.
             probes.planProbes(witnessPaths.getProposals(), answer);
-            boolean witnessesProbed = witnessPaths.getProposals().size() <= job.getMaxWitnessedProbeCount();
+            // A probe shows a new result to one handler in each round. Real faults show it to all callers at once.
+            boolean witnessesProbed = job.getPacking().getSpeculates()
+                    && workspace.options.warmProbes().isEmpty();
             new WitnessPlanner(workspace, job, witnessPaths)
                     .planWitnesses(
                             candidates,
                             proposal -> Parts.containsHypothesis(job, proposal)
                                     && ((witnessesProbed
-                                                    && proposal.witnessPath().isCheap())
+                                                    && proposal.witnessPath().isCheap()
+                                                    && proposal.witnessPath().timeMs <= MAX_WITNESSED_PROBE_MS)
                                             || !probes.isProbed(proposal)));
             return List.of();
         }
         WitnessPlanner planner = new WitnessPlanner(
-                workspace, isSmall ? job.toBuilder().clearPacking().build() : job, witnessPaths);
+                workspace,
+                isSmall && !job.getPlansOnly() ? job.toBuilder().clearPacking().build() : job,
+                witnessPaths);
         planner.planOwnWitnesses(candidates);
         int plannedCount = candidates.getCandidates().size();
-        if (job.getKind() == JobKind.PROVE && plannedCount > 0) {
+        if (job.getPlansOnly() || (job.getKind() == JobKind.PROVE && plannedCount > 0)) {
             return List.of();
         } else if (job.hasPacking() && plannedCount > job.getPacking().getSearchDeferralCount()) {
-            // The client's rules decide the outcome, so the first findings depend on them.
-            Predicate<Rule> isInClient = rule -> rule.getHandler() == workspace.graph.getRoot();
-            planner.markOtherWitnesses(candidates, isInClient);
-            Job single = job.toBuilder().setSize(Math.min(1, job.getSize())).build();
-            HypothesisGoal.searchRules(workspace, single, witnessPaths, candidates, isInClient);
+            searchUrgentRules(planner, witnessPaths);
             return List.of();
         }
+        return searchAllRules(planner, witnessPaths, answer);
+    }
+
+    /** The first findings depend on the client's rules, and each set that loses its evidence takes a run of its own. */
+    private void searchUrgentRules(WitnessPlanner planner, WitnessPathMap witnessPaths) {
+        Predicate<Rule> isInClient = rule -> rule.getHandler() == workspace.graph.getRoot();
+        planner.markOtherWitnesses(candidates, isInClient);
+        Job single = job.toBuilder().setSize(Math.min(1, job.getSize())).build();
+        HypothesisGoal.searchRules(workspace, single, witnessPaths, candidates, isInClient);
+        HypothesisGoal.searchRules(
+                workspace,
+                job,
+                witnessPaths,
+                candidates,
+                rule -> witnessPaths
+                        .getHypothesisKeys(rule)
+                        .longStream()
+                        .anyMatch(key -> workspace.incompleteRuns.getWitnessQuota(key) > 1));
+    }
+
+    private List<Subproblem> searchAllRules(
+            WitnessPlanner planner, WitnessPathMap witnessPaths, JobAnswer.Builder answer) {
         planner.markOtherWitnesses(candidates, rule -> true);
         fillBaseBounds();
-        List<Subproblem> subproblems =
-                HypothesisGoal.searchRules(workspace, job, witnessPaths, candidates, rule -> true);
-        if (!subproblems.isEmpty() && !job.hasPacking() && job.getKind() == JobKind.GATHER) {
+        boolean isTrial = job.getMaxTrialWork() > 0 && workspace.suspectSearch != null;
+        long maxWorkCount = isTrial ? workspace.getWorkCount() + job.getMaxTrialWork() : Long.MAX_VALUE;
+        List<Subproblem> subproblems = HypothesisGoal.searchRules(
+                workspace, job, witnessPaths, candidates, rule -> workspace.getWorkCount() <= maxWorkCount);
+        if (workspace.getWorkCount() > maxWorkCount) {
+            answer.setIsAbandoned(true);
+        } else if (!subproblems.isEmpty() && !job.hasPacking() && job.getKind() == JobKind.GATHER) {
             planLargeWitnesses(witnessPaths, subproblems);
         }
         return subproblems;

@@ -1,0 +1,39 @@
+package org.ldfi.solver.guarded;
+
+import org.jspecify.annotations.Nullable;
+
+/** What one {@link JobBatch} answers, about the sets of at most {@link #size} faults, at one lineage version. */
+sealed interface Question {
+    int size();
+
+    /** Which runs observe the hypotheses that the bounds allow? If it finds none, the size is determined. */
+    record Gather(int size) implements Question {}
+
+    /**
+     * Which sets reach a hypothesis, and which of exactly this size fail? It uses no bounds. If it finds no witness, the
+     * size is determined.
+     *
+     * @param previous the answer at an earlier version, outside of which no set needs another derivation
+     */
+    record Listing(int size, @Nullable UndeterminedSets previous) implements Question {}
+
+    /** Which packs run {@code witnesses}, and as many further hypotheses as fit? It proves nothing. */
+    record Plan(int size, ListedWitnesses witnesses) implements Question {}
+
+    /** Does any set reach a hypothesis? If none does, the size is determined. */
+    record Prove(int size) implements Question {}
+
+    /**
+     * Which sets of exactly this size are minimal and derive failure?
+     *
+     * @param isFinal whether the size is determined, so that the answer is complete
+     * @param listing as in {@link Listing#previous}
+     */
+    record Enumerate(int size, boolean isFinal, @Nullable UndeterminedSets listing) implements Question {}
+
+    /** Which sets that derive success shall run, to check the target's promises?
+     *
+     * @param isEarly whether some sets of this size may still reach a hypothesis
+     */
+    record Audit(int size, boolean isEarly) implements Question {}
+}
