@@ -30,8 +30,8 @@ public final class ResultSummary {
         if (problems.isEmpty()) {
             return;
         }
-        out.println(formatCount(problems.size(), "problem") + ", each with one place to change"
-                + (problems.size() > 1 ? "; the most urgent first" : "") + ":\n");
+        out.println(formatCount(problems.size(), "problem")
+                + (problems.size() > 1 ? ", each with one place to change; the most urgent first" : "") + ":\n");
         for (Problem problem : problems.subList(0, Math.min(problems.size(), Problem.TOP_COUNT))) {
             printProblem(problem, report.result(), out);
             FindingRecord finding = report.getFirstEntry(problem).finding();

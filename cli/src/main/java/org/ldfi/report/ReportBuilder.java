@@ -105,10 +105,7 @@ public final class ReportBuilder {
                         sets,
                         result.scope().requestCount(),
                         accepted::isAccepted,
-                        finding -> diagnoses
-                                .findDiagnosis(finding)
-                                .orElse(NO_DIAGNOSIS)
-                                .findCountingServices()),
+                        finding -> diagnoses.findDiagnosis(finding).orElse(NO_DIAGNOSIS)),
                 entries,
                 comparison,
                 buildMap(directory, result, graph, scan, entries),

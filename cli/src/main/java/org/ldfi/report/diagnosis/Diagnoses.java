@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Exchange;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -95,10 +97,20 @@ public final class Diagnoses {
         if (reference != null && !reference.experiment().request().equals(finding.request())) {
             limitations.add("The passing run is of the most similar request that the campaign ran without faults.");
         }
+        Map<String, Exchange> exchangesByPath = new HashMap<>();
+        Stream.of(reference, failing)
+                .filter(Objects::nonNull)
+                .flatMap(trace -> trace.exchanges().stream())
+                .forEach(exchange -> exchangesByPath.put(exchange.attemptPath(), exchange));
         return new Diagnosis(
                 reference == null ? null : reference.experiment(),
-                DiagnosisBuilder.buildTree(failingRoot, reference == null ? null : reference.root(), finding.faults()),
-                String.join(" ", limitations));
+                DiagnosisBuilder.buildTree(
+                        failingRoot, reference == null ? null : reference.root(), finding.faults(), exchangesByPath),
+                String.join(" ", limitations),
+                failing.exchanges().stream()
+                        .filter(exchange -> exchange.attemptPath().isEmpty())
+                        .map(ExchangeText::describeClientStep)
+                        .toList());
     }
 
     /** Returns whether {@code trace} has the evidence with which the campaign confirmed {@code finding}. */

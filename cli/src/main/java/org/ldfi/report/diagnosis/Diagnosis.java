@@ -1,11 +1,14 @@
 package org.ldfi.report.diagnosis;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Experiment;
+import org.ldfi.report.store.OptionalKey;
 
 /**
  * A finding's failing run beside a passing run, folded to the spans that explain the failure.
@@ -13,12 +16,28 @@ import org.ldfi.model.Experiment;
  * @param passingExperiment the run that the nodes' {@code passing} observations come from, if there is one
  * @param root null if the failing run's trace is unavailable
  * @param limitation what the diagnosis lacks and why; empty if it is whole
+ * @param clientSteps what the client sent and got in the failing run of real services; otherwise empty
  */
 public record Diagnosis(
-        @Nullable Experiment passingExperiment, @Nullable Node root, String limitation) {
+        @Nullable Experiment passingExperiment,
+        @Nullable Node root,
+        String limitation,
+        @OptionalKey List<ClientStep> clientSteps) {
+
+    /** @param response the status and the start of the body, or why there was no response */
+    public record ClientStep(String request, String response) {}
 
     public static Diagnosis withoutTrace(String limitation) {
-        return new Diagnosis(null, null, limitation);
+        return new Diagnosis(null, null, limitation, List.of());
+    }
+
+    /** Returns the real service that received the request, if the diagnosis shows one of its calls. */
+    public Optional<String> findEntryService() {
+        return Stream.ofNullable(root)
+                .flatMap(node -> node.children().stream())
+                .map(Node::caller)
+                .filter(caller -> !caller.isEmpty())
+                .findFirst();
     }
 
     /** Returns the services whose counter additions the diagnosis shows. */
@@ -51,6 +70,8 @@ public record Diagnosis(
 
     /**
      * @param instance the callee of a call; otherwise empty
+     * @param caller the service that made a call to a real service; otherwise empty
+     * @param request the method and path of such a call
      * @param failing null if only the passing run has the span
      * @param passing null if only the failing run has the span
      * @param faults the ids of the faults injected at this call
@@ -61,6 +82,8 @@ public record Diagnosis(
             Kind kind,
             String label,
             String instance,
+            @OptionalKey String caller,
+            @OptionalKey String request,
             @Nullable Observation failing,
             @Nullable Observation passing,
             List<String> faults,

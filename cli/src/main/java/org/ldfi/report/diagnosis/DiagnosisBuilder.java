@@ -2,11 +2,13 @@ package org.ldfi.report.diagnosis;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.Exchange;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.SpanKind;
@@ -20,13 +22,20 @@ import org.ldfi.report.trace.RunNode;
 final class DiagnosisBuilder {
     private final Set<AlignedNode> selectedNodes;
     private final AlignedNode origin;
+    private final Map<String, Exchange> exchangesByPath;
 
-    private DiagnosisBuilder(Set<AlignedNode> selectedNodes, AlignedNode origin) {
+    private DiagnosisBuilder(
+            Set<AlignedNode> selectedNodes, AlignedNode origin, Map<String, Exchange> exchangesByPath) {
+        this.exchangesByPath = exchangesByPath;
         this.selectedNodes = selectedNodes;
         this.origin = origin;
     }
 
-    static Node buildTree(RunNode failingRoot, @Nullable RunNode passingRoot, FaultSet faults) {
+    static Node buildTree(
+            RunNode failingRoot,
+            @Nullable RunNode passingRoot,
+            FaultSet faults,
+            Map<String, Exchange> exchangesByPath) {
         AlignedNode root = AlignedNode.alignNodes(failingRoot, passingRoot);
         AlignedNode origin = root;
         for (TraceNode span : FailurePath.traceFailure(failingRoot.span()).nodes()) {
@@ -42,7 +51,8 @@ final class DiagnosisBuilder {
                 && step != null
                 && step.parent != null
                 && !step.isHandler();
-        DiagnosisBuilder builder = new DiagnosisBuilder(selectedNodes, isStepOrigin && step != null ? step : origin);
+        DiagnosisBuilder builder =
+                new DiagnosisBuilder(selectedNodes, isStepOrigin && step != null ? step : origin, exchangesByPath);
         return builder.buildNode(root, List.of(root));
     }
 
@@ -61,10 +71,14 @@ final class DiagnosisBuilder {
                 .mapToInt(child -> child.failing == null ? 0 : child.failing.callCount())
                 .sum();
         TraceNode span = node.getSpan();
+        RunNode run = Objects.requireNonNullElse(node.failing, node.passing);
+        Exchange exchange = run.isCall() ? exchangesByPath.get(run.site().path()) : null;
         return new Node(
                 getKind(span.getKind()),
                 node.parent == null ? "request" : describeSpan(span),
                 span.getKind() instanceof SpanKind.Rpc rpc ? rpc.instance() : "",
+                exchange == null ? "" : exchange.caller(),
+                exchange == null ? "" : ExchangeText.describeRequest(exchange),
                 toObservation(node.failing),
                 toObservation(node.passing),
                 node.failing == null
@@ -117,6 +131,8 @@ final class DiagnosisBuilder {
                         + last.label()
                                 .substring(SpanNames.getCallName(last.label()).length()),
                 "",
+                first.caller(),
+                first.request(),
                 new Observation(
                         start.result(),
                         start.startMs(),

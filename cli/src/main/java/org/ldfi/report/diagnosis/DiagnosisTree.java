@@ -22,11 +22,15 @@ public final class DiagnosisTree {
 
     public static List<String> renderLines(Diagnosis diagnosis) {
         List<String> lines = new ArrayList<>();
+        for (Diagnosis.ClientStep step : diagnosis.clientSteps()) {
+            lines.addAll(List.of("The client sent  " + step.request(), "        and got  " + step.response(), ""));
+        }
         Node root = diagnosis.root();
         if (root != null) {
             DiagnosisTree tree = new DiagnosisTree(diagnosis.passingExperiment() != null);
             tree.addRows(root, "", "", true);
             int width = tree.rows.stream()
+                    .filter(row -> !row.description().isEmpty())
                     .mapToInt(row -> Math.min(row.label().length(), MAX_LABEL_WIDTH))
                     .max()
                     .orElse(1);
@@ -42,6 +46,11 @@ public final class DiagnosisTree {
     private void addRows(Node node, String prefix, String childPrefix, boolean isParentInBothRuns) {
         String callee = node.instance().isEmpty() ? "" : " → " + node.instance();
         rows.add(new Row(prefix + node.label() + callee, describeNode(node, isParentInBothRuns)));
+        if (!node.request().isEmpty()) {
+            rows.add(new Row(
+                    childPrefix + (node.children().isEmpty() ? "  " : "│ ") + node.caller() + " sent " + node.request(),
+                    ""));
+        }
         for (int index = 0; index < node.children().size(); index++) {
             boolean isLast = index == node.children().size() - 1;
             addRows(

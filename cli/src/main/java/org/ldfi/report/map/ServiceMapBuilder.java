@@ -17,7 +17,6 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.CallSite;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 
@@ -109,8 +108,7 @@ public final class ServiceMapBuilder {
     }
 
     public ServiceMap build(CampaignResult result) {
-        Integer completeSize = result.stopReason() == StopReason.NONDETERMINISTIC ? null : result.completeUpTo();
-        int verifiedSize = completeSize == null ? -1 : Math.min(completeSize, uncertainSize - 1);
+        int verifiedSize = Math.min(result.findTrustedSize().orElse(-1), uncertainSize - 1);
         List<ServiceMap.Service> services = talliesByService.entrySet().stream()
                 .map(entry -> buildService(entry.getKey(), entry.getValue(), verifiedSize, result.findings()))
                 .toList();

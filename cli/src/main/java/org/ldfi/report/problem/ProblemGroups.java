@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Cause;
+import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.trace.CallSite;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -90,14 +91,14 @@ public final class ProblemGroups {
      * Returns the problems by rank.
      *
      * @param findings the most important first
-     * @param countingServices gives the services that a finding's diagnosis shows adding to its counter
+     * @param diagnoses gives a finding's diagnosis, which names services that its cause does not
      */
     public List<Problem> rankProblems(
             List<FindingRecord> findings,
             FailingSetDiagram sets,
             int requestCount,
             Predicate<FindingRecord> isAccepted,
-            Function<FindingRecord, Set<String>> countingServices) {
+            Function<FindingRecord, Diagnosis> diagnoses) {
         Map<String, BitSet> requestsByFindingId = new HashMap<>();
         sets.countSets((label, size, count) -> requestsByFindingId
                 .computeIfAbsent(label.findingId(), absent -> new BitSet())
@@ -110,7 +111,7 @@ public final class ProblemGroups {
             int affectedCount = members.stream()
                     .mapToInt(FindingRecord::affectedRequestCount)
                     .reduce(requests.cardinality(), Math::max);
-            ProblemText text = new ProblemText(key, members, countingServices.apply(members.get(0)));
+            ProblemText text = new ProblemText(key, members, diagnoses.apply(members.get(0)));
             problems.add(new Problem(
                     key.computeId(),
                     key.kind(),

@@ -11,6 +11,7 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.WordLists;
 import org.ldfi.report.diagnosis.CauseSentence;
+import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.ResultText;
 
@@ -18,9 +19,9 @@ import org.ldfi.report.text.ResultText;
  * Puts a problem and its change into words.
  *
  * @param findings those of the problem, the most important first
- * @param countingServices the services that add to the problem's counter, as far as they are known
+ * @param diagnosis that of the first finding
  */
-record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> countingServices) {
+record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagnosis) {
     /** A title with more names than this does not fit one line. The change names them all. */
     private static final int MAX_TITLE_NAME_COUNT = 2;
 
@@ -83,6 +84,7 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
     }
 
     private String describeCountChange() {
+        Set<String> countingServices = diagnosis.findCountingServices();
         String location =
                 countingServices.isEmpty() ? "" : " in " + WordLists.joinWords(List.copyOf(countingServices), "and");
         return isBelowMinimum()
@@ -103,8 +105,8 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
                         && fault.kind() != FaultKind.STATUS);
         return location
                 + (hasLostResponse
-                        ? "allow for " + key.subject()
-                                + " taking effect although it seems to fail: retry it with an idempotency key, or undo it."
+                        ? "a failed " + key.subject()
+                                + " may still have taken effect: retry it with an idempotency key, or undo it."
                         : "when " + key.subject()
                                 + " fails, retry it or undo the steps before it, and do not report success without it.");
     }
@@ -182,7 +184,7 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Set<String> cou
 
     private String getServiceName() {
         if (key.service().isEmpty()) {
-            return isClient() ? "the client" : "the entry service";
+            return isClient() ? "the client" : diagnosis.findEntryService().orElse("the entry service");
         }
         return key.service();
     }

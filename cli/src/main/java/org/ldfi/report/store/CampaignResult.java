@@ -2,6 +2,7 @@ package org.ldfi.report.store;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,11 @@ public record CampaignResult(
         if (completeUpTo != null && (completeUpTo < 0 || completeUpTo > maxFaults)) {
             throw new IllegalArgumentException("complete_up_to is " + completeUpTo + ", expected 0 to " + maxFaults);
         }
+    }
+
+    /** Returns {@link #completeUpTo}, unless the target was nondeterministic, which voids every conclusion. */
+    public Optional<Integer> findTrustedSize() {
+        return Optional.ofNullable(stopReason == StopReason.NONDETERMINISTIC ? null : completeUpTo);
     }
 
     /**

@@ -18,9 +18,15 @@ public final class ResultText {
             case NO_BUG -> "PASS: no bug up to " + maxFaults;
             case BUGS_FOUND -> "BUGS FOUND: " + findings + ", complete up to " + maxFaults;
             case INCOMPLETE ->
-                "INCOMPLETE (" + StoreJson.toLabel(result.stopReason()) + "): no verdict for up to " + maxFaults
+                "INCOMPLETE (" + StoreJson.toLabel(result.stopReason()) + "): " + describeCompleteSize(result)
+                        + "no verdict for up to " + maxFaults
                         + (result.findings().isEmpty() ? "" : "; " + findings + " so far");
         };
+    }
+
+    private static String describeCompleteSize(CampaignResult result) {
+        int size = result.findTrustedSize().orElse(0);
+        return size == 0 || size == result.maxFaults() ? "" : "complete up to " + formatCount(size, "fault") + ", ";
     }
 
     /** Returns the words before a count of requests or sets, which only a complete search knows exactly. */

@@ -53,8 +53,8 @@ public final class ResultWarnings {
     }
 
     private static String describeCoverage(CampaignResult result) {
-        Integer size = result.stopReason() == StopReason.NONDETERMINISTIC ? null : result.completeUpTo();
-        if (size == null || size == 0) {
+        int size = result.findTrustedSize().orElse(0);
+        if (size == 0) {
             return "Even a single fault may cause a failure that is not listed.";
         }
         return size == result.maxFaults()

@@ -57,6 +57,9 @@ function renderFindingBody(entry, {result, bound_text: boundText}) {
       ['Meaning', [...new Set(finding.faults.map(getFaultKind))]
         .map(kind => createElement('p.muted', {}, `${kind}: ${describeFaultKind(kind)}`))],
       ['Seed, request', [createElement('code.chip', {}, `seed ${entry.seed}`), attributes]],
+      ['The client', diagnosis.client_steps.map(({request, response}) => createElement('div.client-step', {},
+        createElement('p', {}, 'sent ', createElement('code', {}, request)),
+        createElement('p', {}, 'and got ', createElement('code', {}, response))))],
       ['Outcome', [entry.outcome_text, finding.kind === 'missing-evidence' && createElement('p.muted', {}, MISSING_EVIDENCE_TEXT)]],
       ['Affects', `${boundText}${formatNumber(finding.affected_request_count)} of `
         + formatCount(result.scope.request_count, 'sampled request')],

@@ -27,6 +27,7 @@ function renderSpanName(node, depth) {
     node.instance && createElement('span.muted', {}, `→ ${node.instance}`),
     node.faults.map(id => createElement('span.badge.solid.bad', {title: id}, getFaultKind(id))),
     node.origin && createElement('span.badge.solid.accent', {}, 'cause'),
+    node.request && createElement('span.sent', {}, `${node.caller} sent `, createElement('code', {}, node.request)),
     node.note && createElement('span.note', {}, node.note),
     node.folded_call_count > 0 && createElement('span.folded', {title: 'Calls that do not bear on the failure'},
       `+${formatCount(node.folded_call_count, 'call')}`));

@@ -120,6 +120,17 @@ class ReportVariantsIT extends BrowserTestBase {
     }
 
     @Test
+    void findingOnRealServicesShowsWhatTheClientAndEachCallerSent() {
+        browser.openReport(root.resolve("services"), DESKTOP_WIDTH, "");
+
+        browser.clickElement(".problem > summary");
+
+        assertThat(browser.getText(".problem")).contains("broken invariant", "In shop,", "idempotency key");
+        assertThat(browser.getText(".client-step")).contains("sent POST /checkout?order=", "and got 200");
+        assertThat(browser.getText(".timeline")).contains("shop sent POST /charge");
+    }
+
+    @Test
     void markupInNamesReasonsAndRequestsAppearsAsText() {
         browser.openReport(root.resolve("markup"), DESKTOP_WIDTH, "");
 
@@ -169,7 +180,7 @@ class ReportVariantsIT extends BrowserTestBase {
         browser.openReport(root.resolve("incomplete"), DESKTOP_WIDTH, "");
 
         assertThat(browser.getText("#verdict.impaired h1"))
-                .contains("no verdict")
+                .contains("complete up to 1 fault, no verdict")
                 .doesNotContain("0 findings");
         assertThat(browser.getText(".callout")).contains("The budget of experiments ran out", "up to 1 fault");
         assertThat(browser.getText(".legend")).contains("more were not checked");

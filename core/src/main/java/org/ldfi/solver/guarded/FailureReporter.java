@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.ldfi.model.Cause;
@@ -57,6 +58,10 @@ final class FailureReporter {
         Request request = options.requests().get(set.getRequestIndex());
         Judgement judgement = context.getJudgement(new Experiment(set.getSeed(), request, faults));
         Cause cause = Objects.requireNonNull(Objects.requireNonNull(judgement).cause());
-        context.reportFailingSet(set.getSeed(), SolverCodec.decodeBitSet(set.getRequests()), faults, cause, round);
+        BitSet requests = SolverCodec.decodeBitSet(set.getRequests());
+        // Other runs of the set may stand for all the requests of this one.
+        if (!requests.isEmpty()) {
+            context.reportFailingSet(set.getSeed(), requests, faults, cause, round);
+        }
     }
 }
