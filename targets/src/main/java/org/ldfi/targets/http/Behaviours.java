@@ -24,10 +24,12 @@ final class Behaviours {
             Set.of(FaultKind.DELAY_RESPONSE, FaultKind.STALL_RESPONSE, FaultKind.CRASH_MID_RESPONSE);
 
     private final MessageMasks masks;
+    private final boolean hasCheck;
     /** A refused call leaves no record, so a crash is taken as an input of every service that ever called the instance. */
     private final Map<String, Set<String>> calleesByService = new ConcurrentHashMap<>();
 
-    Behaviours(MessageMasks masks) {
+    Behaviours(MessageMasks masks, boolean hasCheck) {
+        this.hasCheck = hasCheck;
         this.masks = masks;
     }
 
@@ -75,10 +77,10 @@ final class Behaviours {
                         .collect(Collectors.joining(",", "(", ")"));
     }
 
-    /** The caller alone decides whether it sends a request again, but only one that was handled takes effect twice. */
-    private static List<FaultKind> listFaultKinds(Call call, Observation observation) {
+    /** The caller alone decides whether it sends a request again, but a check sees that only if the first was handled. */
+    private List<FaultKind> listFaultKinds(Call call, Observation observation) {
         return observation.firedFaults().faults().stream()
-                .filter(fault -> fault.getLocation().equals(call.path()))
+                .filter(fault -> hasCheck && fault.getLocation().equals(call.path()))
                 .map(Fault::kind)
                 .toList();
     }

@@ -154,7 +154,13 @@ final class ExperimentJudge {
         int passCount = experiment.faults().size() == 1 && repeatCount > 1 ? 2 * repeatCount : repeatCount;
         Tally tally = bed.withLease(chooseLeaseKind(baseline), lease -> {
             Tally current = new Tally(
-                    bed, knowledge, baseline, experiment, passCount, bed.failures.countUnexplainedFailures(experiment));
+                    bed,
+                    knowledge,
+                    baseline,
+                    experiment,
+                    passCount,
+                    bed.failures.countUnexplainedFailures(experiment),
+                    bed.failures.needsRefutation(experiment));
             new PhaseRunner(bed, knowledge, baseline, experiment, lease).runUntilDecided(current);
             return current;
         });

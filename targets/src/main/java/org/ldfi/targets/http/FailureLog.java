@@ -29,11 +29,13 @@ final class FailureLog {
         /** Whether work that follows the run could have made it pass. */
         boolean dependsOnLateWork;
 
+        /** Whether a run that was to count has failed since the last answer. */
+        boolean needsRefutation;
+
         int unexplainedCount;
         int passCountSinceFailure;
-        /** Whether the answer that the current search has got is a pass; null if it has none. */
-        @Nullable
-        Boolean isPass;
+        /** Whether the current search has got a failing or flaky answer, and so reports it. */
+        boolean isReported;
     }
 
     synchronized void addSample(Experiment experiment, Sample sample) {
@@ -41,6 +43,7 @@ final class FailureLog {
         Entry entry = entriesByExperiment.get(experiment);
         if (failure != null) {
             addFailure(experiment, failure, sample.voidCause() == null ? null : sample.voidCause().description);
+            Objects.requireNonNull(entriesByExperiment.get(experiment)).needsRefutation = true;
         } else if (entry != null && sample.isCounted()) {
             entry.passCountSinceFailure++;
         }
@@ -62,6 +65,12 @@ final class FailureLog {
     synchronized int countUnexplainedFailures(Experiment experiment) {
         Entry entry = entriesByExperiment.get(experiment);
         return entry == null ? 0 : entry.unexplainedCount;
+    }
+
+    /** Returns whether a failure of {@code experiment}, be it void or not, has not led to an answer yet. */
+    synchronized boolean needsRefutation(Experiment experiment) {
+        Entry entry = entriesByExperiment.get(experiment);
+        return entry != null && entry.needsRefutation;
     }
 
     /** Returns the reason of a failure of {@code experiment}, or an empty string. */
@@ -87,25 +96,27 @@ final class FailureLog {
 
     private static void explainFailures(Entry entry, String explanation) {
         entry.unexplainedCount = 0;
+        entry.needsRefutation = false;
         entry.explanation = explanation;
     }
 
     synchronized void addAnswer(Experiment experiment, boolean isPass) {
         Entry entry = entriesByExperiment.get(experiment);
         if (entry != null) {
-            entry.isPass = isPass;
+            entry.isReported = !isPass;
+            entry.needsRefutation = false;
         }
     }
 
     /** Records that a new search begins, which has no answers. */
     synchronized void clearAnswers() {
-        entriesByExperiment.values().forEach(entry -> entry.isPass = null);
+        entriesByExperiment.values().forEach(entry -> entry.isReported = false);
     }
 
     /** Describes the failures of the experiments that {@code isListed} accepts, unless the search reports them itself. */
     synchronized List<String> listNotices(Predicate<Experiment> isListed) {
         List<String> notices = entriesByExperiment.entrySet().stream()
-                .filter(item -> isListed.test(item.getKey()) && !Boolean.FALSE.equals(item.getValue().isPass))
+                .filter(item -> isListed.test(item.getKey()) && !item.getValue().isReported)
                 .sorted(Comparator.comparing(item -> item.getValue().unexplainedCount == 0))
                 .map(item -> describeEntry(item.getKey(), item.getValue()))
                 .collect(Collectors.toList());
@@ -120,8 +131,8 @@ final class FailureLog {
     private static String describeEntry(Experiment experiment, Entry entry) {
         return "a run of [" + experiment.faults() + "] failed (" + entry.reason + ")"
                 + (entry.explanation.isEmpty() ? "" : ", but " + entry.explanation)
-                + (entry.isPass == null
-                        ? "; the last search has no answer for that set"
-                        : "; " + entry.passCountSinceFailure + " later runs passed, so it counts as a pass");
+                + (entry.passCountSinceFailure == 0
+                        ? "; it has not run since"
+                        : "; its " + entry.passCountSinceFailure + " later runs passed");
     }
 }

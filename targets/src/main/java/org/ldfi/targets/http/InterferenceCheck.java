@@ -46,7 +46,7 @@ final class InterferenceCheck {
         long count = answersByKind.values().stream()
                 .filter(answer -> answer.hasFailed() == sample.hasFailed())
                 .count();
-        if (count < MAX_ANSWER_COUNT && !sample.run().hasTimedOut()) {
+        if (count < MAX_ANSWER_COUNT && !sample.run().hasHung()) {
             answersByKind.putIfAbsent(
                     List.of(
                             failure == null ? faults.get(0).kind() : failure,
@@ -86,7 +86,8 @@ final class InterferenceCheck {
     private boolean verifyAnswer(Answer answer, Knowledge knowledge, Baseline baseline, Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         PhaseRunner runner = new PhaseRunner(bed, knowledge, baseline, answer.experiment(), lease);
-        Tally tally = new Tally(bed, knowledge, baseline, answer.experiment(), RepeatPolicy.MAJORITY_RUN_COUNT, 0);
+        Tally tally =
+                new Tally(bed, knowledge, baseline, answer.experiment(), RepeatPolicy.MAJORITY_RUN_COUNT, 0, false);
         runner.addVerifiedRun(
                 tally, Math.min(answer.phase(), baseline.predecessors().size()), Set.of());
         if (tally.listSamples().stream().anyMatch(sample -> sample.hasFailed() == answer.hasFailed())) {
@@ -94,7 +95,7 @@ final class InterferenceCheck {
         }
         Decision decision = runner.runUntilDecided(tally);
         if (decision.flakiness() != null) {
-            bed.invalidateByFailure(answer.experiment());
+            bed.invalidateByFailure(answer.experiment(), knowledge);
         } else if (decision.isPass() == answer.hasFailed()) {
             bed.recordInterference();
         }
@@ -111,7 +112,7 @@ final class InterferenceCheck {
             if (bed.withLease(LeaseKind.EXCLUSIVE, lease -> {
                 lease.copy().restartSystem();
                 // The failure beside other copies is the one that these runs must refute.
-                Tally tally = new Tally(bed, knowledge, baseline, experiment, 1, 1);
+                Tally tally = new Tally(bed, knowledge, baseline, experiment, 1, 1, false);
                 Decision decision = new PhaseRunner(bed, knowledge, baseline, experiment, lease).runUntilDecided(tally);
                 return decision.flakiness() == null;
             })) {

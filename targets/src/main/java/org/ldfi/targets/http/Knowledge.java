@@ -25,8 +25,8 @@ final class Knowledge {
     /** The locations of the faults that have made a caller wait for its timeout. */
     final Set<String> delayedLocations = ConcurrentHashMap.newKeySet();
 
-    /** The failed checks that newly started processes have shown, each with the services that had faults. */
-    final Set<List<Object>> verifiedCheckFailures = ConcurrentHashMap.newKeySet();
+    /** The experiments that have failed after a restart of everything that may hold state. */
+    final Set<Experiment> verifiedFailures = ConcurrentHashMap.newKeySet();
 
     /** The behaviours of newly started instances in their first request. */
     private final Set<UUID> firstBehaviours = ConcurrentHashMap.newKeySet();

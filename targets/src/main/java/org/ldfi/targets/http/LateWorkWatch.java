@@ -22,6 +22,7 @@ import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Recheck.LateFailure;
+import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 import org.ldfi.targets.http.RunExecutor.HeldRun;
 import org.ldfi.targets.http.RunExecutor.PassedCheck;
@@ -210,6 +211,8 @@ final class LateWorkWatch {
             Observation run = runner.runWithoutState(phase);
             if (run.failure() != null && source.isPass()) {
                 runner.verifyFailedPass(phase, run);
+            } else if (run.failure() == null) {
+                bed.failures.addSample(source.experiment(), new Sample(phase, run, null));
             }
             if (showsSource(source, run)) {
                 return;

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,8 @@ record Observation(
         List<String> untracedCalls,
         Map<String, ProcessLifetime> lifetimes,
         long endNanos) {
+    private static final Duration MIN_HANG_TIME = Duration.ofSeconds(5);
+
     /**
      * Why a run is no pass.
      *
@@ -95,9 +98,9 @@ record Observation(
         return failure != null && failure.isFinal();
     }
 
-    /** Returns whether the client got no response within its timeout. */
-    boolean hasTimedOut() {
-        return failure != null && failure.isTimeout();
+    /** Returns whether the client got no response within a timeout that is far longer than any stall. */
+    boolean hasHung() {
+        return failure != null && failure.isTimeout() && entry.endNanos() >= MIN_HANG_TIME.toNanos();
     }
 
     /** Returns whether the run has an unexplained timeout or a closed connection, which a late message can cause. */

@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
@@ -85,14 +84,14 @@ final class PhaseRunner {
 
     /** Adds one round to an experiment that has passed, and returns the number of further passes. */
     int repeatPass() throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        return confirmPass(new Tally(bed, knowledge, baseline, experiment, 1, 0));
+        return confirmPass(new Tally(bed, knowledge, baseline, experiment, 1, 0, false));
     }
 
     /** Decides an experiment anew that has passed, and has now failed in {@code run} on new processes. */
     void verifyFailedPass(int phase, Observation run)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        Tally tally =
-                new Tally(bed, knowledge, baseline, experiment, 1, bed.failures.countUnexplainedFailures(experiment));
+        Tally tally = new Tally(
+                bed, knowledge, baseline, experiment, 1, bed.failures.countUnexplainedFailures(experiment), false);
         tally.addRun(phase, run, true);
         confirmPass(tally);
     }
@@ -100,8 +99,7 @@ final class PhaseRunner {
     private int confirmPass(Tally tally)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         if (!runUntilDecided(tally).isPass()) {
-            bed.invalidateByFailure(experiment);
-            bed.checkVersion(knowledge);
+            bed.invalidateByFailure(experiment, knowledge);
         }
         return tally.listSamples().size();
     }
@@ -172,7 +170,6 @@ final class PhaseRunner {
             bed.pool.checkOpen();
             if (runCount > 1
                     || run.failure() == null
-                    || run.hasTimedOut()
                     || new RunClassifier(Set.of()).classifyRun(0, run, true).isCounted()) {
                 return run;
             }
@@ -235,7 +232,7 @@ final class PhaseRunner {
             bed.checkVersion(knowledge);
             knowledge.addBehaviours(phase == 0, bed.behaviours.digestBehaviours(run), restarted);
             if (run.failure() != null && restarted.containsAll(suspectInstances)) {
-                knowledge.verifiedCheckFailures.add(createFailureKey(run.failure()));
+                knowledge.verifiedFailures.add(experiment);
             }
             PhaseRun result = new PhaseRun(phase, run, restarted);
             VoidCause cause = tally.addRun(
@@ -332,7 +329,7 @@ final class PhaseRunner {
             if (matches) {
                 return null;
             }
-            if (run.failure() != null && !run.hasDelaySymptom()) {
+            if (run.failure() != null && !run.hasDelaySymptom() && !run.hasStall()) {
                 bed.notices.add(
                         "some requests without faults failed after earlier runs with faults, which is no finding, since each run is"
                                 + " judged as if the system had just started. To test whether a fault breaks later requests, give 'request' a second step");
@@ -356,7 +353,7 @@ final class PhaseRunner {
         boolean hasNewCheckFailure = failure != null
                 && Results.CHECK_FAILED.equals(failure.result())
                 && !failure.isFinal()
-                && !knowledge.verifiedCheckFailures.contains(createFailureKey(failure));
+                && !knowledge.verifiedFailures.contains(experiment);
         if (hasNewCheckFailure
                 || (hasUnknownCallers(run) && instances.contains(run.entry().instance()))) {
             instances.addAll(suspectInstances);
@@ -376,11 +373,5 @@ final class PhaseRunner {
                         .anyMatch(step -> !step.service().equals(run.entry().getService()))
                 || run.entry().children().stream()
                         .anyMatch(call -> !run.entry().instance().equals(call.callerInstance()));
-    }
-
-    private List<Object> createFailureKey(Failure failure) {
-        return List.of(
-                failure,
-                experiment.faults().faults().stream().map(Fault::getRealService).collect(Collectors.toSet()));
     }
 }

@@ -76,11 +76,11 @@ final class RepeatPolicy {
         }
     }
 
-    /** {@code earlierFailureCount} runs of this experiment have failed before, and nothing explains them. */
-    RepeatPolicy(LongSupplier clockNanos, int earlierFailureCount) {
+    /** {@code earlierFailureCount} runs of this experiment have failed before, and nothing explains them. With {@code hasVoidFailure}, so has a void one. */
+    RepeatPolicy(LongSupplier clockNanos, int earlierFailureCount, boolean hasVoidFailure) {
         this.clockNanos = clockNanos;
         this.earlierFailureCount = earlierFailureCount;
-        this.hasSeenFailure = earlierFailureCount > 0;
+        this.hasSeenFailure = earlierFailureCount > 0 || hasVoidFailure;
         this.lastFailureNanos = clockNanos.getAsLong();
         this.lastCountedNanos = lastFailureNanos;
     }
@@ -106,10 +106,6 @@ final class RepeatPolicy {
             lastFailureNanos = clockNanos.getAsLong();
             passCountSinceFailure = 0;
         }
-    }
-
-    boolean hasSeenFailure() {
-        return hasSeenFailure;
     }
 
     List<Sample> listCountedSamples() {
@@ -156,7 +152,7 @@ final class RepeatPolicy {
     Decision decideAfterRun(Plan plan) {
         List<Sample> counted = listCountedSamples();
         // A repeat would cost the request's whole timeout, and the search confirms each finding by another experiment.
-        if (counted.size() == 1 && counted.get(0).run().hasTimedOut()) {
+        if (counted.size() == 1 && counted.get(0).run().hasHung()) {
             return chooseSample(counted);
         }
         if (voidStreakLength >= REFUTATION_PASS_COUNT
@@ -193,12 +189,14 @@ final class RepeatPolicy {
     }
 
     private Decision describeFlakiness() {
-        List<Sample> failures = samples.stream().filter(Sample::hasFailed).toList();
-        Sample sample = failures.stream().filter(Sample::isCounted).findFirst().orElse(samples.get(0));
+        List<Sample> failures =
+                listCountedSamples().stream().filter(Sample::hasFailed).toList();
+        int failureCount = earlierFailureCount + failures.size();
         return new Decision(
-                sample,
-                (earlierFailureCount + failures.size()) + " of " + (earlierFailureCount + samples.size())
-                        + " runs failed");
+                failures.isEmpty() ? samples.get(0) : failures.get(0),
+                failureCount == 0
+                        ? "void failures kept coming between its passes"
+                        : "it passed in some runs, and failed in " + failureCount);
     }
 
     /** Prefers the earliest phase, then the most frequent shape. */

@@ -98,7 +98,7 @@ final class RunClassifier {
 
     /** Once a run has failed, passes with a stall are void too. They would otherwise outvote a failure that comes only sometimes. */
     private @Nullable VoidCause findDelay(int phase, Observation run) {
-        boolean isStalled = run.hasStall() && hasSeenFailure;
+        boolean isStalled = run.hasStall() && hasSeenFailure && !run.hasHung();
         if (!isStalled && run.slowPath() == null) {
             streaksByPhase.remove(phase);
             return null;

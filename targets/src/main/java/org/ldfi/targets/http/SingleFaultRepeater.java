@@ -43,7 +43,7 @@ final class SingleFaultRepeater {
     /** Records the answer to a single fault, and returns whether it will be repeated. {@code samples} are its counted runs. */
     synchronized boolean addAnswer(Experiment experiment, Decision decision, List<Sample> samples) {
         if (!decision.isPass()) {
-            passCountsByExperiment.remove(experiment);
+            removeExperiment(experiment);
             return false;
         }
         int passCount = passCountsByExperiment.merge(experiment, samples.size(), Math::max);
@@ -55,6 +55,11 @@ final class SingleFaultRepeater {
                 && bed.file.repeatCount() > 1
                 && samples.stream().anyMatch(sample -> sample.run().entry().endNanos() < MAX_RUN_TIME.toNanos())
                 && pendingExperiments.add(experiment);
+    }
+
+    /** Ends the repeats of an experiment that is no pass. */
+    void removeExperiment(Experiment experiment) {
+        passCountsByExperiment.remove(experiment);
     }
 
     synchronized int countPendingExperiments() {
@@ -84,6 +89,7 @@ final class SingleFaultRepeater {
         synchronized (this) {
             // Repeats that were cut short go on later, and cost no budget.
             pendingExperiments.addAll(isOutdated ? experiments : List.of());
+            firstPendingNanos = System.nanoTime();
             remainingNanos -= isOutdated ? 0 : System.nanoTime() - startNanos;
         }
     }

@@ -27,13 +27,14 @@ final class Tally {
             Baseline baseline,
             Experiment experiment,
             int passCount,
-            int earlierFailureCount) {
+            int earlierFailureCount,
+            boolean hasVoidFailure) {
         this.bed = bed;
         this.baseline = baseline;
         this.routing = knowledge.routing;
         this.experiment = experiment;
         this.classifier = new RunClassifier(knowledge.findExpectedFaults(experiment));
-        this.policy = new RepeatPolicy(System::nanoTime, earlierFailureCount);
+        this.policy = new RepeatPolicy(System::nanoTime, earlierFailureCount, hasVoidFailure);
         this.passCount = passCount;
     }
 
@@ -61,11 +62,6 @@ final class Tally {
     /** Returns the runs that count. */
     List<Sample> listSamples() {
         return policy.listCountedSamples();
-    }
-
-    /** Returns whether any run has failed, be it void or not. */
-    boolean hasSeenFailure() {
-        return policy.hasSeenFailure();
     }
 
     /** Returns an expected fault that has fired in no run, after more than one round; or null. */

@@ -29,7 +29,7 @@ final class TestBed implements AutoCloseable {
     final ServicesFile file;
     final CallNames names = new CallNames();
     final MessageMasks masks = new MessageMasks();
-    final Behaviours behaviours = new Behaviours(masks);
+    final Behaviours behaviours;
     final Invalidations invalidations = new Invalidations();
     final FailureLog failures = new FailureLog();
     final UntracedCalls untraced = new UntracedCalls(invalidations);
@@ -61,6 +61,7 @@ final class TestBed implements AutoCloseable {
     TestBed(ServicesFile file) {
         HttpClient client = StepClient.createHttpClient();
         this.file = file;
+        this.behaviours = new Behaviours(masks, file.expectation().command() != null);
         this.settleTimes = new SettleTimes(file.timing(), invalidations, failures);
         this.watches = new WatchTable(file.timing().lateWindow());
         this.pool = new CopyPool(file, names, client);
@@ -151,11 +152,14 @@ final class TestBed implements AutoCloseable {
         return hasLateExit;
     }
 
-    /** Invalidates the answers so far if {@code experiment}, whose answer was another, has a failure that nothing explains. */
-    void invalidateByFailure(Experiment experiment) {
+    /** Makes {@code used} outdated if {@code experiment}, whose answer was another, has a failure that nothing explains. */
+    void invalidateByFailure(Experiment experiment, Knowledge used) {
+        checkVersion(used);
         if (failures.countUnexplainedFailures(experiment) > 0) {
+            repeater.removeExperiment(experiment);
             invalidations.invalidateAnswers("further runs of [" + experiment.faults() + "] contradict its answer ("
                     + failures.getReason(experiment) + ")");
+            throw new OutdatedRunException();
         }
     }
 
