@@ -31,8 +31,12 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
     /** How long the late calls of a run without faults are awaited if its check fails. */
     private static final Duration LATE_WORK_TIMEOUT = Duration.ofSeconds(5);
 
+    /** The first request, and enough later ones to show which parts of their messages vary. */
     private static final int RUN_COUNT = 4;
-    /** Random choices between two replicas look like a fixed order in under one of a thousand such sequences. */
+
+    /** How often random routing may pass for fixed routing. Every answer relies on that, so it is below the rates of one answer. */
+    private static final double ROUTING_ERROR_PROBABILITY = 0.001;
+    /** Random choices between two replicas look like a rotation with less than that probability in so many runs. */
     private static final int REPLICATED_RUN_COUNT = 16;
 
     private static final int MAX_RUN_COUNT = 64;
@@ -107,7 +111,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                 bed.backgroundCommands.watchFirstCopy(copy);
             }
             bed.warmUp(lease, experiment);
-            List<Observation> runs = removeSlowRuns(recordRuns(lease));
+            List<Observation> runs = recordRuns(lease);
             Observation last = runs.get(runs.size() - 1);
             Failure failure = last.failure();
             if (failure != null) {
@@ -147,18 +151,6 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         }
     }
 
-    /** Leaves out a few later runs with a stray timeout if all the others are alike, so that their order says nothing. */
-    private static List<Observation> removeSlowRuns(List<Observation> runs) {
-        List<Observation> kept = runs.stream()
-                .filter(run -> run.slowPath() == null || run.failure() != null)
-                .toList();
-        return runs.get(0).slowPath() == null
-                        && kept.size() >= Math.max(RUN_COUNT, runs.size() * 3 / 4)
-                        && Baseline.of(kept).isUniform(true)
-                ? kept
-                : runs;
-    }
-
     /**
      * If most runs have equal responses apart from digits, returns only those. A timeout that no proxy notices can change a response, and
      * its changed words must not be masked.
@@ -180,16 +172,17 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
     private List<Observation> recordRuns(Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         List<Observation> runs = new ArrayList<>();
-        int runCount = RUN_COUNT;
         Set<String> strayPaths = new HashSet<>();
-        while (runs.size() < runCount) {
+        boolean isUniform = true;
+        while (runs.size() < countRequiredRuns(runs, isUniform)) {
             Observation run = bed.executeRun(lease, experiment);
-            // The order of equal runs says nothing, so on stateless services one with a new stray timeout is replaced.
-            if (bed.file.isStateless()
-                    && run.failure() == null
+            // The order of equal runs says nothing, so one with a new stray timeout is replaced, unless it must be the
+            // first.
+            if (run.failure() == null
                     && run.slowPath() != null
-                    && strayPaths.size() < runCount
-                    && (runs.isEmpty() || (runs.size() > 1 && Baseline.of(runs).isUniform(true)))
+                    && isUniform
+                    && (bed.file.isStateless() || !runs.isEmpty())
+                    && strayPaths.size() < REPLICATED_RUN_COUNT
                     && strayPaths.add(run.slowPath())) {
                 continue;
             }
@@ -198,32 +191,40 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                 break;
             }
             if (runs.size() > 1) {
-                Observation previous = runs.get(runs.size() - 2);
-                bed.names.learnMasks(previous, run);
+                bed.names.learnMasks(runs.get(runs.size() - 2), run);
                 bed.names.separateRacingCalls(run.entry(), run.hasStall());
                 bed.checkVersion(knowledge);
             }
-            runCount = Math.max(runCount, countRequiredRuns(run));
+            isUniform &= run.getShape(true).equals(runs.get(0).getShape(true));
         }
         return runs;
     }
 
-    /** Returns how many runs show every combination of the positions of the balancers that {@code run} passed through. */
-    private int countRequiredRuns(Observation run) {
-        int[] replicaCounts = run.streamCalls()
+    /** Returns how many runs show every combination of the positions of the balancers that {@code runs} passed through. */
+    private int countRequiredRuns(List<Observation> runs, boolean isUniform) {
+        int[] replicaCounts = runs.stream()
+                .flatMap(Observation::streamCalls)
                 .filter(call -> !knowledge.fixedRoutePaths.contains(call.path()))
                 .mapToInt(call ->
                         bed.file.getService(call.getService()).instances().size())
+                .filter(count -> count > 1)
                 .distinct()
+                .sorted()
                 .toArray();
+        if (replicaCounts.length == 0) {
+            return RUN_COUNT;
+        }
+        if (isUniform) {
+            return Math.max(
+                    RUN_COUNT, 1 + RepeatPolicy.countRuns(1 - 1.0 / replicaCounts[0], ROUTING_ERROR_PROBABILITY));
+        }
         int period = IntStream.rangeClosed(1, MAX_RUN_COUNT)
                 .filter(length -> IntStream.of(replicaCounts).allMatch(count -> length % count == 0))
                 .findFirst()
                 .orElse(MAX_RUN_COUNT);
-        int maxReplicaCount = IntStream.of(replicaCounts).max().orElse(1);
-        return period == 1
-                ? RUN_COUNT
-                : Math.min(MAX_RUN_COUNT, Math.max(REPLICATED_RUN_COUNT, Math.max(3 * maxReplicaCount, period + 1)));
+        return Math.min(
+                MAX_RUN_COUNT,
+                Math.max(REPLICATED_RUN_COUNT, Math.max(3 * replicaCounts[replicaCounts.length - 1], period + 1)));
     }
 
     /** A first request that differs from all later ones can be searched only if its service can be restarted. */

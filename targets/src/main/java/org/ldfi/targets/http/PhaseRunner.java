@@ -159,7 +159,7 @@ final class PhaseRunner {
     /** Returns one run that gets no repeats, apart from one if a delay may have caused its failure. */
     Observation runOnce() throws DisturbedRunException, TargetException, IOException, InterruptedException {
         for (int runCount = 1; ; runCount++) {
-            if (baseline.isUniform(true) && bed.file.isStateless()) {
+            if (bed.file.isStateless()) {
                 restartInstances(Set.of(), false);
             } else if (baseline.isUniform(false) || experiment.faults().hashCode() % 2 == 0) {
                 enterPhase(1, Set.of(), false);

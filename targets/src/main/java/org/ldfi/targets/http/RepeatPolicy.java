@@ -90,7 +90,8 @@ final class RepeatPolicy {
         return 1 - Math.pow(MISS_PROBABILITY, 1.0 / passCount);
     }
 
-    private static int countRuns(double rate, double errorProbability) {
+    /** Returns how many runs miss an event that has {@code rate} with at most {@code errorProbability}. */
+    static int countRuns(double rate, double errorProbability) {
         return (int) Math.ceil(Math.log(errorProbability) / Math.log(1 - rate));
     }
 
