@@ -40,7 +40,8 @@ public final class InferenceRun implements Callable<Integer> {
 
     private String checkSeed(long seed) {
         try {
-            Search search = usesPrograms ? InferredCase.checkPrograms(seed) : InferredCase.checkCase(seed);
+            Search search = (usesPrograms ? InferredCase.generatePrograms(seed) : InferredCase.generateMesh(seed))
+                    .checkSearch();
             String outcome = search.getStatus() + " " + search.getMode();
             System.out.printf(
                     "seed %d: %s, %d experiments %s%n",

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.files.SyncedFiles;
@@ -33,6 +34,11 @@ final class ProvisionalCampaign {
     private final PrintWriter err;
     private final long startNanos = System.nanoTime();
     private boolean hasInvalidState;
+    /** The progress of the current search. */
+    private CampaignSummary lastSummary = CampaignSummary.getDefaultInstance();
+
+    private long discardedExperimentCount;
+    private int discardedRoundCount;
 
     /** Ends a search whose answers are invalid. */
     private static final class InvalidatedException extends RuntimeException {
@@ -74,8 +80,11 @@ final class ProvisionalCampaign {
     }
 
     /** Discards the results in {@code stateDirectory}, and says why. */
-    void restartSearch(@Nullable Path stateDirectory, String reason) {
+    private void restartSearch(@Nullable Path stateDirectory, String reason) {
         err.println("Starting the search again: " + Formats.sanitizeText(reason) + ".");
+        discardedExperimentCount += lastSummary.getExperimentCount();
+        discardedRoundCount += lastSummary.getRoundCount();
+        lastSummary = CampaignSummary.getDefaultInstance();
         discardState(stateDirectory);
     }
 
@@ -98,6 +107,7 @@ final class ProvisionalCampaign {
         if (answers == null) {
             return status;
         }
+        lastSummary = status.getSummary();
         String doubt = null;
         try {
             if (status.getSummary().hasCompleteUpTo() || status.getFindingsCount() > 0) {
@@ -116,6 +126,12 @@ final class ProvisionalCampaign {
             answers.abortWork();
         }
         CampaignStatus.Builder result = status.toBuilder();
+        // The reported work includes the searches that were discarded, and the waits for late work.
+        result.getSummaryBuilder()
+                .setExperimentCount(discardedExperimentCount + lastSummary.getExperimentCount())
+                .setRoundCount(discardedRoundCount + lastSummary.getRoundCount())
+                .setElapsedMs(Math.max(
+                        lastSummary.getElapsedMs(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
         if (doubt != null) {
             result.addNotices(
                             doubt
@@ -149,7 +165,8 @@ final class ProvisionalCampaign {
     }
 
     /** Ends the current search at once if its answers are known to be invalid. */
-    void checkAnswers() {
+    void checkAnswers(CampaignStatus status) {
+        lastSummary = status.getSummary();
         checkInvalidation(answers == null ? null : answers.pollInvalidation());
     }
 
@@ -159,14 +176,6 @@ final class ProvisionalCampaign {
             checkInvalidation(answers == null ? null : awaitConfirmation(answers, deadline.getRemainingMs()));
         } catch (TimeoutException e) {
             throw new IncompleteException(WAIT_TIMEOUT_MESSAGE);
-        }
-    }
-
-    /** Prints the wall time if answers are provisional, because the result's duration covers only the last search. */
-    void printTotalTime() {
-        if (answers != null) {
-            err.println("Total time, including restarted searches and waits for late work: "
-                    + Formats.formatDuration((System.nanoTime() - startNanos) / 1e6) + ".");
         }
     }
 

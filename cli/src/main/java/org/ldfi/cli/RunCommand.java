@@ -2,7 +2,6 @@ package org.ldfi.cli;
 
 import static org.ldfi.campaign.proto.StopReason.STOP_REASON_MIXED_VERSIONS;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -71,10 +70,18 @@ final class RunCommand extends Subcommand {
             try (CampaignDirectoryWriter writer =
                     outputOptions.openWriter(Manifests.createManifest(definition, spec.toJson()))) {
                 CampaignDirectory directory = writer.getDirectory();
-                if (spec.runsCommands() && directory.hasResult()) {
-                    checkTargetIsUnchanged(directory, submission.probe());
-                }
+
                 Path stateDirectory = directory.getPath().resolve(STATE_DIRECTORY);
+                CampaignSize probe = submission.probe();
+                if (spec instanceof TargetSpec.Command command) {
+                    new CommandPin(
+                                    command,
+                                    probe == null ? null : probe.evidence().version())
+                            .prepareDirectory(
+                                    directory.getPath(), stateDirectory, hasCompleteResult(directory), getErr());
+                } else if (spec.runsCommands() && directory.hasResult()) {
+                    checkTargetIsUnchanged(directory, probe);
+                }
                 if (hasCompleteResult(directory)) {
                     String change = provisional.findCodeChange(stateDirectory);
                     if (change != null) {
@@ -83,15 +90,7 @@ final class RunCommand extends Subcommand {
                     }
                     return publishStoredResult(directory);
                 }
-                CampaignSize probe = submission.probe();
-                if (spec instanceof TargetSpec.Command
-                        && probe != null
-                        && probe.evidence().version() == null
-                        && Files.exists(stateDirectory)) {
-                    provisional.restartSearch(
-                            stateDirectory,
-                            "the target's code may have changed since the earlier results; a target that reports a 'version' can resume");
-                }
+
                 deadline.reserveConfirmationTime(provisional.getConfirmationTime());
                 // The reports then take a slow target's traces from the campaign, and run nothing again.
                 TargetProvider.Factory targets =
@@ -107,7 +106,7 @@ final class RunCommand extends Subcommand {
                                     writer,
                                     deadline,
                                     provisional);
-                            provisional.printTotalTime();
+
                             // The reports do not wait for the workers and the services to stop.
                             return outputOptions.publishResult(directory, getOut());
                         }
@@ -125,9 +124,9 @@ final class RunCommand extends Subcommand {
             ProvisionalCampaign provisional) {
         long campaignId = submitCampaign(client, definition, writer);
         CampaignStatus status = awaitEnd(
-                client, campaignId, deadline.createEnforcer(client, definition).andThen(unused -> {
+                client, campaignId, deadline.createEnforcer(client, definition).andThen(current -> {
                     if (!deadline.isExpired()) {
-                        provisional.checkAnswers();
+                        provisional.checkAnswers(current);
                     }
                 }));
         ResultExporter.exportResult(client, provisional.confirmStatus(status, deadline), writer);

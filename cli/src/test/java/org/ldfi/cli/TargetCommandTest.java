@@ -35,7 +35,7 @@ class TargetCommandTest {
     }
 
     @Test
-    void changedVersionIsRefusedByRunAndReplay() throws IOException {
+    void changedVersionIsRefusedByReplay() throws IOException {
         Path script = Files.writeString(directory.resolve("target.sh"), "exec " + CHECKOUT_COMMAND);
         String command = "sh '" + script + "'";
         runCampaign(command).assertExitCode(ExitCode.FINDINGS);
@@ -43,7 +43,6 @@ class TargetCommandTest {
 
         Files.writeString(script, "exec " + CHECKOUT_COMMAND + " --idempotent");
 
-        runCampaign(command).assertRefused("version 'checkout'", "now reports 'checkout-idempotent'");
         runLdfi("replay", getOutput(), findingId).assertRefused("now reports 'checkout-idempotent'");
         runLdfi("replay", getOutput(), findingId, "--target-command", command).assertExitCode(ExitCode.FINDINGS);
     }
@@ -58,10 +57,36 @@ class TargetCommandTest {
         Files.delete(getOutput().resolve("result.json"));
 
         Files.writeString(script, "exec " + CHECKOUT_COMMAND + " --idempotent");
-        runCampaign(command).assertRefused("checkout-idempotent");
+        runCampaign(command).assertExitCode(ExitCode.OK);
+        assertThat(readResult().scope().targetVersion()).isEqualTo("checkout-idempotent");
+    }
 
-        Files.writeString(script, "exec " + CHECKOUT_COMMAND);
-        runCampaign(command).assertExitCode(ExitCode.FINDINGS);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void changedCodeWithAConstantVersionIsSearchedAgain(int maxExperiments) throws IOException {
+        String constantVersion = " | sed -u 's/checkout-idempotent/checkout/'";
+        Path script =
+                Files.writeString(directory.resolve("target.sh"), CHECKOUT_COMMAND + " --idempotent" + constantVersion);
+        String command = "sh '" + script + "'";
+        runLdfi(
+                "run",
+                "--target-command",
+                command,
+                "--max-faults",
+                2,
+                "--max-experiments",
+                maxExperiments,
+                "-o",
+                getOutput());
+        CampaignResult earlier = readResult();
+
+        Files.writeString(script, CHECKOUT_COMMAND + constantVersion);
+        CommandResult second = runCampaign(command);
+
+        second.assertExitCode(ExitCode.FINDINGS);
+        assertThat(second.err()).contains("Starting the search again");
+        assertThat(CampaignDirectory.open(getOutput().resolve("earlier-1")).readResult())
+                .isEqualTo(earlier);
     }
 
     @Test
@@ -69,7 +94,7 @@ class TargetCommandTest {
         String command = CHECKOUT_COMMAND + " --idempotent | sed -u 's/\"version\"/\"ignored\"/'";
         runCampaign(command).assertExitCode(ExitCode.OK);
 
-        runCampaign(command).assertRefused("no version shows that the target is unchanged");
+        assertThat(runCampaign(command).err()).contains("Starting the search again");
     }
 
     @ParameterizedTest

@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -137,6 +140,56 @@ class SearchTest {
         requestSets("a.0");
         applyJudgement(getOpenRuns().get(0), createRealTimeJudgement(null, RunNotes.NONE));
         assertThat(search.getNotices()).containsExactly("not tested: b (not called)");
+    }
+
+    @Test
+    void aFailedRunThatNoReportedSetExplainsKeepsItsSizeIncomplete() {
+        requestSets("a b");
+        failOpenRuns();
+        strategy.completeSize = 2;
+        strategy.performAction(context -> {});
+
+        assertThat(search.getStatus()).isEqualTo(Search.Status.RUNNING);
+        assertThat(search.getMode()).isEqualTo(SearchOptions.Mode.WHOLE_RUN);
+        assertThat(search.getNotices())
+                .singleElement()
+                .asString()
+                .contains("[crash:a crash:b]", "failed, but the lineage predicts a pass");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a"})
+    void aRealTimeFailureFromBeforeARestartEndsAsFlakyIfItDoesNotRepeat(String instances) {
+        CountedExperiment failed = new CountedExperiment(
+                createExperiment(instances), createRealTimeJudgement(CAUSE, RunNotes.NONE), Purpose.CANDIDATE, 1);
+        search = new Search(
+                new OptionsBuilder(REQUESTS, 2)
+                        .setMode(SearchOptions.Mode.WHOLE_RUN)
+                        .build(),
+                Search.UNLIMITED_EXPERIMENTS,
+                Stream.of(failed));
+
+        while (!search.getOpenTasks().isEmpty()) {
+            applyJudgement(getOpenRuns().get(0), createRealTimeJudgement(null, RunNotes.NONE));
+        }
+
+        assertThat(search.getStatus()).isEqualTo(Search.Status.FLAKY);
+        assertThat(search.getCompleteSize())
+                .isEqualTo(failed.experiment().faults().size() - 1);
+    }
+
+    @Test
+    void aRealTimePassOfAnotherSearchVersionRunsAgain() {
+        CountedExperiment passed = new CountedExperiment(
+                createExperiment(""), createRealTimeJudgement(null, RunNotes.NONE), Purpose.CANDIDATE, 1);
+        search = new Search(
+                new OptionsBuilder(REQUESTS.subList(0, 1), 0)
+                        .setMode(SearchOptions.Mode.WHOLE_RUN)
+                        .build(),
+                Search.UNLIMITED_EXPERIMENTS,
+                Stream.of(passed));
+
+        assertThat(getOpenRuns()).extracting(Task.Run::experiment).containsExactly(passed.experiment());
     }
 
     private static Judgement createRealTimeJudgement(@Nullable Cause cause, RunNotes notes) {

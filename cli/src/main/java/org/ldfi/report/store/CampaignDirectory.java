@@ -14,7 +14,7 @@ import org.ldfi.solver.diagram.FailingSetDiagram;
  * file. {@link CampaignDirectoryWriter} writes {@code result.json} last, so the other files exist when it does.
  */
 public final class CampaignDirectory {
-    static final String MANIFEST_FILE = "campaign.json";
+    public static final String MANIFEST_FILE = "campaign.json";
     static final String RESULT_FILE = "result.json";
     static final String EXPERIMENTS_FILE = "experiments.jsonl";
     static final String SET_DIAGRAM_FILE = "failing-sets.bin";

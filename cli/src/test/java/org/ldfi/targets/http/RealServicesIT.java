@@ -377,7 +377,6 @@ class RealServicesIT {
                 .assertExitCode(ExitCode.FINDINGS);
 
         assertThat(result.out()).containsIgnoringWhitespaces("the response has status 500 in step 2 of 3");
-        assertThat(result.err()).contains("Total time, including restarted searches and waits for late work: ");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.ldfi.solver.inferred;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.ldfi.differential.DifferentialCase;
 import org.ldfi.differential.OptionsBuilder;
@@ -12,49 +13,47 @@ import org.ldfi.model.Target;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 
-/** One campaign with plain evidence and forced inference, on a hostile mesh or random programs, and under an adversarial schedule. */
-public final class InferredCase {
-
-    private InferredCase() {}
-
-    /** Every fifth case has races or further kinds of fault. */
-    public static DifferentialCase generateCase(long seed) {
-        DifferentialCase generated =
-                seed % 5 == 4 ? DifferentialCase.generateExtendedCase(3 * seed) : DifferentialCase.generateCase(seed);
-        return generated.withMode(SearchOptions.Mode.INFERRED);
-    }
-
-    /** Returns the finished search, or throws an {@link AssertionError} if its complete sizes differ from the oracle's. */
-    public static Search checkCase(long seed) {
-        DifferentialCase generated = generateCase(seed);
-        Target target = new PlainEmulator(generated.mesh(), 0);
-
-        return checkTarget(
-                target,
+/** A random system with plain evidence and declared promises, and the options that force inference on it. */
+public record InferredCase(
+        long seed, Target target, SearchOptions options, Supplier<OracleAnswers> oracle, Supplier<String> description) {
+    /** Returns a hostile mesh. Every fifth has races or further kinds of fault. */
+    public static InferredCase generateMesh(long seed) {
+        DifferentialCase generated = (seed % 5 == 4
+                        ? DifferentialCase.generateExtendedCase(3 * seed)
+                        : DifferentialCase.generateCase(seed))
+                .withMode(SearchOptions.Mode.INFERRED);
+        return new InferredCase(
+                seed,
+                new PlainEmulator(generated.mesh(), 0),
                 generated.options(),
                 () -> OracleAnswers.ofMesh(generated.mesh(), generated.options()),
-                seed,
                 generated::describeCase);
     }
 
-    /** The same, on the first system of random {@link HandlerProgram}s from {@code seed} that passes without faults. */
-    public static Search checkPrograms(long seed) {
+    /** Returns a system of random {@link HandlerProgram}s. */
+    public static InferredCase generatePrograms(long seed) {
         ProgramTarget target = ProgramTarget.generateTarget(seed);
         SearchOptions options = new OptionsBuilder(List.of(Request.EMPTY), 3)
                 .setMode(SearchOptions.Mode.INFERRED)
                 .build();
-        return checkTarget(target, options, () -> new OracleAnswers(target, options), seed, target::toString);
+        return new InferredCase(seed, target, options, () -> new OracleAnswers(target, options), target::toString);
     }
 
-    private static Search checkTarget(
-            Target target,
-            SearchOptions options,
-            Supplier<OracleAnswers> oracle,
-            long seed,
-            Supplier<String> description) {
+    /** Returns a mesh for every fourth {@code seed}, and otherwise programs. */
+    static InferredCase generateSystem(long seed) {
+        return seed % 4 == 1 ? generateMesh(seed) : generatePrograms(seed);
+    }
+
+    /** Returns the search after an adversarial schedule, or throws an {@link AssertionError} if it differs from the oracle. */
+    public Search checkSearch() {
+        return checkSearch(search -> new SimulatedCampaign(search, () -> target, seed).runToEnd(unused -> {}));
+    }
+
+    /** The same, under the schedule of {@code campaign}. */
+    Search checkSearch(Consumer<Search> campaign) {
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
         try {
-            new SimulatedCampaign(search, () -> target, seed).runToEnd(unused -> {});
+            campaign.accept(search);
             oracle.get().assertEqualSets(search);
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("case " + seed + ": " + failure + "\n" + description.get(), failure);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.differential.ExampleFiles;
 import org.ldfi.differential.OptionsBuilder;
@@ -28,26 +27,6 @@ import org.ldfi.solver.SearchWorker;
 
 class InferredSearchTest {
     private static final int JOIN_WIDTH = 13;
-
-    @Test
-    void completeVerdictsOnHostileMeshesAreTheOracles() {
-        List<Search> searches = LongStream.range(4, 12)
-                .parallel()
-                .mapToObj(InferredCase::checkCase)
-                .toList();
-        assertThat(searches).allMatch(search -> search.getStatus() == Search.Status.COMPLETE);
-        assertThat(searches).anyMatch(search -> search.getMode() == SearchOptions.Mode.INFERRED);
-    }
-
-    @Test
-    void completeVerdictsOnRandomProgramsAreTheOracles() {
-        List<Search> searches = LongStream.range(0, 7)
-                .parallel()
-                .mapToObj(InferredCase::checkPrograms)
-                .toList();
-        assertThat(searches).allMatch(search -> search.getStatus() == Search.Status.COMPLETE);
-        assertThat(searches).anyMatch(search -> search.getMode() == SearchOptions.Mode.INFERRED);
-    }
 
     @Test
     void sharedStateGivesTheExactSets() throws InterruptedException {

@@ -10,9 +10,10 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Finds the code and configuration of the services: in the services file's directory, and at the paths in its commands. */
-final class CodeFiles {
+public final class CodeFiles {
     private static final Pattern CODE_NAME = Pattern.compile(
             "[^.]+|(config|package|appsettings).*\\.json|pom\\.xml|.*\\.(py|[cm]?js|ts|[jw]ar"
                     + "|class|java|kt|scala|go|rs|rb|php|pl|cs|dll|so|c|cc|cpp|h|exs?|beam|lua|sh|sql|conf|ya?ml|toml|ini|properties|env)");
@@ -30,10 +31,30 @@ final class CodeFiles {
     CodeFiles(ServicesFile file) {
 
         addDirectory(file.directory(), "", MAX_DEPTH);
-        file.listStartCommands().stream()
-                .flatMap(command -> WORD_SEPARATOR.splitAsStream(command.text().replaceAll("\\$\\{?PWD}?", ".")))
+        file.listStartCommands().forEach(command -> addNamedPaths(file.directory(), command.text()));
+    }
+
+    private CodeFiles() {}
+
+    /** Returns the code at the paths in {@code command}, which runs in {@code directory}. */
+    public static CodeFiles ofCommand(Path directory, String command) {
+        CodeFiles files = new CodeFiles();
+        files.addNamedPaths(directory, command);
+        return files;
+    }
+
+    /** Returns a text that changes with the content of any of the files. */
+    public String computeChecksum() {
+        return paths.stream()
+                .map(path -> Long.toHexString(CodePin.computeChecksum(path)))
+                .collect(Collectors.joining(" "));
+    }
+
+    private void addNamedPaths(Path directory, String command) {
+        WORD_SEPARATOR
+                .splitAsStream(command.replaceAll("\\$\\{?PWD}?", "."))
                 .distinct()
-                .forEach(word -> addNamedPath(file.directory().resolve(word).normalize()));
+                .forEach(word -> addNamedPath(directory.resolve(word).normalize()));
     }
 
     SortedSet<Path> getPaths() {

@@ -91,7 +91,7 @@ final class CodePin {
                 .orElse(null);
     }
 
-    private static long computeChecksum(Path path) {
+    static long computeChecksum(Path path) {
         try (CheckedInputStream input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
             input.transferTo(OutputStream.nullOutputStream());
             return input.getChecksum().getValue();
