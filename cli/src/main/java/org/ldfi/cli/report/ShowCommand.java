@@ -98,8 +98,8 @@ public final class ShowCommand extends Subcommand {
         getOut().println();
         ProblemFile.read(directory)
                 .flatMap(file -> file.findProblemOf(finding))
-                .ifPresent(problem ->
-                        getOut().println("Problem " + problem.id() + ": " + Formats.sanitizeText(problem.change())));
+                .map(FindingText::describeProblem)
+                .ifPresent(getOut()::println);
         getOut().println("Replay: " + Formats.formatShortCommand("replay", path) + " " + finding.id());
     }
 

@@ -9,6 +9,7 @@ import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.diagnosis.DiagnosisTree;
+import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
@@ -48,6 +49,10 @@ public final class FindingText {
         lines.add("");
         lines.addAll(DiagnosisTree.renderLines(diagnosis));
         return lines.stream().map(Formats::sanitizeText).toList();
+    }
+
+    public static String describeProblem(Problem problem) {
+        return "Problem " + problem.id() + ": " + Formats.sanitizeText(problem.change());
     }
 
     static String describeOutcome(FindingRecord finding) {

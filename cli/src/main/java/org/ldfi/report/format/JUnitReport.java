@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
@@ -15,6 +18,7 @@ import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import org.ldfi.report.Report;
+import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.ResultFacts;
@@ -72,10 +76,19 @@ public final class JUnitReport {
         lines.addAll(ResultWarnings.listWarnings(result));
         ResultFacts.listFacts(result).forEach(fact -> lines.add(fact.label() + ": " + String.join("; ", fact.lines())));
         addElement(search, "system-out").setTextContent(toXmlText(String.join("\n", lines)));
-        report.entries().forEach(entry -> addFinding(suite, entry, result));
+        Map<String, Problem> problemsByFindingId = new HashMap<>();
+        report.problems().forEach(problem -> problem.findingIds().forEach(id -> problemsByFindingId.put(id, problem)));
+        for (Report.Entry entry : report.entries()) {
+            addFinding(
+                    suite,
+                    entry,
+                    Objects.requireNonNull(
+                            problemsByFindingId.get(entry.finding().id())),
+                    result);
+        }
     }
 
-    private static void addFinding(Element suite, Report.Entry entry, CampaignResult result) {
+    private static void addFinding(Element suite, Report.Entry entry, Problem problem, CampaignResult result) {
         FindingRecord finding = entry.finding();
         String name = finding.id() + " " + entry.title();
         // The search's test case has all of the time, so that the cases add up to the suite.
@@ -85,7 +98,9 @@ public final class JUnitReport {
                 ? addElement(testCase, "skipped", "message", acceptance)
                 : addElement(testCase, "failure", "type", finding.kind().getLabel(), "message", entry.sentence());
         String details = String.join("\n", FindingText.renderLines(finding, entry.diagnosis(), result));
-        outcome.setTextContent(toXmlText((details + "\n\n" + entry.replay() + "\n" + acceptance).strip()));
+        outcome.setTextContent(toXmlText(
+                (details + "\n\n" + FindingText.describeProblem(problem) + "\n" + entry.replay() + "\n" + acceptance)
+                        .strip()));
     }
 
     /** @param attributes alternating names and values */

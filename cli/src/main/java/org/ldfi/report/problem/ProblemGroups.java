@@ -46,21 +46,22 @@ public final class ProblemGroups {
                 }
             }
         }
-        Map<String, Set<String>> callersByService = new HashMap<>();
+        Map<String, Set<Call>> requiredCallsByCallee = new HashMap<>();
         for (CallSite site : calls) {
             Call call = new Call(SpanNames.getServiceName(site.callerInstance()), site.toCallName());
-            if (failedCalls.contains(call)) {
-                callersByService
+            if (callNamesByService.getOrDefault(call.service(), Set.of()).contains(call.name())) {
+                requiredCallsByCallee
                         .computeIfAbsent(site.toService(), absent -> new HashSet<>())
-                        .add(call.service());
+                        .add(call);
             }
         }
         // A service with one required call only passes its failure on. If one service requires it, and needs a fallback
         // for it anyway, that is the only change. The client has no answer to fall back to.
-        callersByService.forEach((service, callers) -> {
-            String caller = callers.iterator().next();
+        requiredCallsByCallee.forEach((service, requiredCalls) -> {
+            String caller = requiredCalls.iterator().next().service();
             if (callNamesByService.getOrDefault(service, Set.of()).size() == 1
-                    && callers.size() == 1
+                    && requiredCalls.stream()
+                            .allMatch(call -> call.service().equals(caller) && failedCalls.contains(call))
                     && !caller.isEmpty()
                     && !findCoveringService(caller).equals(service)) {
                 coveringCallersByService.put(service, caller);

@@ -87,6 +87,17 @@ class ProblemsTest {
     }
 
     @Test
+    void aServiceThatTwoServicesRequireKeepsItsOwnProblem() {
+        String mesh = replaceOnce(MESH, "{call: ads.get, timeout_ms: 20}", "{call: cart.get, timeout_ms: 50}");
+
+        Run run = campaigns.runMesh("out", mesh, "--max-faults=1");
+
+        assertThat(run.readProblems())
+                .map(Problem::change)
+                .contains("In cart, add a fallback or a degraded answer for store.get.");
+    }
+
+    @Test
     void aCallThatOnlyAnswersTooLateNeedsALongerTimeout() {
         String mesh = replaceOnce(MESH, "store.get, timeout_ms: 20", "store.get, timeout_ms: 200" + OPTIONAL);
 

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,27 @@ class CampaignDirectoryTest {
         assertThat(SetListFile.read(path.resolve("failing-sets.jsonl")).streamSets())
                 .isEqualTo(FAILING_SETS);
         assertThat(directory.readLineageDeltas()).isEqualTo(DELTAS);
+    }
+
+    @Test
+    void failingSetsOfFormatVersion3StayReadable() throws IOException {
+        Path file = Files.write(
+                path.resolve("failing-sets.bin"), Base64.getMimeDecoder().decode("""
+                Ax+LCAAAAAAAAP/j0k0pyi/QLUotLsjPK061Sk8sSS1PrNQryEmsdDDUT8rMycnMS9dLzkgsSk91MOSSwadciMfU
+                wiTFMjXV3Mw81VSKkVmJjYuFg0mBUYmFi4mDSYuJgdGIiZnViomRwYEJALIVdb56AAAA
+                """));
+        BitSet requests = BitSet.valueOf(new long[] {3});
+        String faultId = "drop-response:gateway.play@1";
+
+        assertThat(SetDiagramFile.read(file).streamSets())
+                .containsExactly(
+                        new FailingSet(1, requests, FaultSet.parse(List.of(faultId)), "584d9ee767e5", false),
+                        new FailingSet(
+                                1,
+                                requests,
+                                FaultSet.parse(List.of(faultId + "/billing.charge@1")),
+                                "584d9ee767e5",
+                                true));
     }
 
     @Test
