@@ -58,7 +58,6 @@ final class CampaignQueue implements TaskListener {
     /** True until a result has shown that the target has its own clock, so that a busy processor changes no answer. */
     boolean runsInRealTime;
 
-    int readyJobCount;
     int leaseCount;
     /** The leases that are not part of a batch, each of which occupies a slot. */
     int slotLeaseCount;
@@ -77,6 +76,7 @@ final class CampaignQueue implements TaskListener {
     private int peakDemand = Integer.MAX_VALUE;
 
     private long peakDemandMs;
+    private int readyJobCount;
     /** The time of the first experiment, which includes the start of a target; 0 before there is one. */
     private long firstExperimentUs;
 
@@ -185,14 +185,24 @@ final class CampaignQueue implements TaskListener {
         return usedTimeUs < MAX_SHORT_TIME_US;
     }
 
-    /** Returns whether {@code task} is an experiment that leaves its processor idle, and that a solver job cannot disturb. */
+    /**
+     * Returns whether {@code task} is an experiment that leaves its processor idle, and that a solver job cannot disturb. One
+     * that has failed may have timed out beside a job, so it is repeated alone.
+     */
     boolean isWaiting(Task task) {
-        return task instanceof Task.Run && hasWaitingExperiments();
+        return task instanceof Task.Run
+                && hasWaitingExperiments()
+                && campaign.getFailedAttempts().getFailures(task.id()).isEmpty();
     }
 
     /** Returns whether a task is ready that may share a slot. */
     boolean hasSharingTask() {
-        return hasWork() && (readyJobCount > 0 || hasWaitingExperiments() || startsWithJob());
+        return hasJob() || (hasWork() && hasWaitingExperiments());
+    }
+
+    boolean hasSharingTaskFor(Session session) {
+        return (session.hasSlotForJob() && hasJob())
+                || (session.hasSlotForWaitingExperiment() && hasWaitingExperiments());
     }
 
     boolean hasWaitingExperiments() {
@@ -281,6 +291,10 @@ final class CampaignQueue implements TaskListener {
         return entry.task instanceof Task.Run
                 ? elapsedUs > getTimeoutUs(entry.task)
                 : entry.firstResultUs >= 0 && elapsedUs > getJobTimeoutUs(entry.firstResultUs);
+    }
+
+    private boolean hasJob() {
+        return hasWork() && (readyJobCount > 0 || startsWithJob());
     }
 
     private void setReady(TaskEntry entry, boolean isReady) {

@@ -170,13 +170,14 @@ final class Dispatcher {
         if (queuesById.values().stream().noneMatch(CampaignQueue::startsWithJob)) {
             return;
         }
+        Predicate<CampaignQueue> mayShare = findSharingQueues();
         List<Session> solvers = sessions.getSessions().stream()
                 .filter(session -> session.jobTimeUs > 0 && session.isWaiting() && session.hasSlotForJob())
                 .sorted(JOB_TIME_ORDER.reversed())
                 .toList();
         for (Session session : solvers) {
-            TaskEntry entry =
-                    chooseTask(session, CampaignQueue::startsWithJob, next -> next.task instanceof Task.Solve);
+            TaskEntry entry = chooseTask(
+                    session, mayShare.and(CampaignQueue::startsWithJob), next -> next.task instanceof Task.Solve);
             if (entry != null) {
                 grantTask(session, entry);
                 served.add(session);
@@ -189,13 +190,11 @@ final class Dispatcher {
         if (queuesById.values().stream().noneMatch(CampaignQueue::hasSharingTask)) {
             return;
         }
+        Predicate<CampaignQueue> mayShare = findSharingQueues();
         for (Session session : sessions.getSessions()) {
             while (session.isWaiting() && !session.slow && !session.hasFreeSlot()) {
                 TaskEntry entry = chooseTask(
-                        session,
-                        queue -> ((queue.readyJobCount > 0 || queue.startsWithJob()) && session.hasSlotForJob())
-                                || (queue.hasWaitingExperiments() && session.hasSlotForWaitingExperiment()),
-                        session::hasSlotFor);
+                        session, mayShare.and(queue -> queue.hasSharingTaskFor(session)), session::hasSlotFor);
                 if (entry == null) {
                     break;
                 }
@@ -203,6 +202,14 @@ final class Dispatcher {
                 served.add(session);
             }
         }
+    }
+
+    /** Two tasks that take turns would never leave their slot empty for an earlier campaign that needs a whole one. */
+    private Predicate<CampaignQueue> findSharingQueues() {
+        List<CampaignQueue> exclusiveQueues = queuesById.values().stream()
+                .filter(queue -> hasWork(queue) && !queue.hasSharingTask())
+                .toList();
+        return queue -> exclusiveQueues.stream().noneMatch(other -> CampaignOrder.precedes(other, queue));
     }
 
     private void fillSessions(List<Session> order, Predicate<Session> hasRoom, Set<Session> served) {
