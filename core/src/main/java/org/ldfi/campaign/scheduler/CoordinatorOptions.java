@@ -25,7 +25,7 @@ public record CoordinatorOptions(
         Retention retention) {
     /** A call for chunks costs a coordinator about as much as sending this many bytes. */
     private static final int MAX_INLINE_BYTES = 2048;
-    /** A search takes up to about twice its stored bytes of the heap, and the collector needs the other half. */
+    /** A search holds up to about its stored bytes on the heap. The rest is for the log, for results in flight and for the collector. */
     private static final int HEAP_BYTES_PER_STORED_BYTE = 4;
 
     public static final CoordinatorOptions DEFAULT = new CoordinatorOptions(

@@ -20,6 +20,7 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.transfer.CampaignBlobs;
+import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
@@ -232,7 +233,7 @@ public final class Campaign {
         }
         Search.Effect effect;
         try {
-            effect = search.applyResult(SolverCodec.decodeResult(result));
+            effect = search.applyResult(ResultPayloads.decodeResult(result, report.getIsCompressed()));
         } catch (RuntimeException exception) {
             // Every coordinator would throw here on every start. The history excludes this result, so it replays.
             running = replayHistory();
@@ -247,7 +248,7 @@ public final class Campaign {
         if (effect == Search.Effect.IGNORED) {
             return isFirst ? Disposition.DISPOSITION_DISCARDED : countDuplicate();
         }
-        data.addResult(result);
+        data.addResult(result, report.getIsCompressed());
         countedTaskIds.set((int) result.getTaskId());
         failedAttempts.removeTask(result.getTaskId());
         countResult(report, step);

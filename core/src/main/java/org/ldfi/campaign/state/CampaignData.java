@@ -61,8 +61,14 @@ final class CampaignData {
         return definition.streamItems().findFirst().orElseThrow();
     }
 
-    void addResult(TaskResultMessage result) {
-        history.addItem(HistoryItem.newBuilder().setResult(result).build().toByteString(), result.getTaskId());
+    void addResult(TaskResultMessage result, boolean isCompressed) {
+        history.addItem(
+                HistoryItem.newBuilder()
+                        .setResult(result)
+                        .setIsCompressed(isCompressed)
+                        .build()
+                        .toByteString(),
+                result.getTaskId());
     }
 
     /** Records the experiments and the lineage that {@code search} has gained since the last call. */

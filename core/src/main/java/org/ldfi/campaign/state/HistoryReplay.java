@@ -3,13 +3,14 @@ package org.ldfi.campaign.state;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import org.ldfi.campaign.proto.HistoryItem;
+import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
 
 /** Applies a campaign's history to a new search, at once or in parts. */
 final class HistoryReplay {
     /** A search applies this much of its history in about a tenth of a second. */
-    static final long PART_BYTES = 1 << 20;
+    static final long PART_BYTES = 512 << 10;
 
     private final Search search;
     private final Iterator<ByteString> items;
@@ -29,7 +30,7 @@ final class HistoryReplay {
             byteCount += encoded.size();
             HistoryItem item = SolverCodec.parseMessage(HistoryItem.parser(), encoded);
             if (item.hasResult()) {
-                search.applyResult(SolverCodec.decodeResult(item.getResult()));
+                search.applyResult(ResultPayloads.decodeResult(item.getResult(), item.getIsCompressed()));
             } else if (item.hasWorkerShare()) {
                 search.setWorkerShare(item.getWorkerShare());
             } else {

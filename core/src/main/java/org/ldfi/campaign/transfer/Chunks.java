@@ -3,14 +3,8 @@ package org.ldfi.campaign.transfer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.ldfi.campaign.proto.Chunk;
 
 /** The encoding of chunks, and the digest of a blob. */
@@ -33,25 +27,14 @@ public final class Chunks {
 
     /** Two versions of zlib may compress differently, so a digest covers only the decoded bytes. */
     public static Chunk encodeChunk(ByteString data, boolean endsItem) {
-        Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-        ByteString.Output compressed = ByteString.newOutput();
-        try (OutputStream output = new DeflaterOutputStream(compressed, deflater)) {
-            data.writeTo(output);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        } finally {
-            deflater.end();
-        }
         return Chunk.newBuilder()
-                .setData(compressed.toByteString())
+                .setData(Compression.compressBytes(data))
                 .setEndsItem(endsItem)
                 .build();
     }
 
     /** @throws IOException if {@code chunk} is damaged */
     public static ByteString decodeChunk(Chunk chunk) throws IOException {
-        try (InputStream input = new InflaterInputStream(chunk.getData().newInput())) {
-            return UnsafeByteOperations.unsafeWrap(input.readNBytes(CHUNK_BYTES));
-        }
+        return Compression.decompressBytes(chunk.getData(), CHUNK_BYTES);
     }
 }

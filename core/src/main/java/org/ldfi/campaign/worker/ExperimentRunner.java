@@ -7,6 +7,7 @@ import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.state.TargetChecks;
+import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -178,7 +179,7 @@ final class ExperimentRunner {
 
     private TaskReport.Builder toReport(Task.Run task, TaskResult.Ran result) {
         boolean isControl = task.id() == TargetChecks.CONTROL_TASK_ID;
-        return Reports.ofResult(
+        return ResultPayloads.encodeReport(
                         isControl
                                 ? new TaskResult.Ran(
                                         task.id(), result.judgement(), ByteString.EMPTY, result.elapsedMs())

@@ -14,6 +14,7 @@ import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.TargetException;
@@ -89,7 +90,7 @@ final class TaskRunner {
             }
             TaskReport.Builder report = task instanceof Task.Run run
                     ? experiments.runExperiment(search, run, needsFreshTarget || run.freshTarget(), control)
-                    : Reports.ofResult(search.solveJob((Task.Solve) task));
+                    : ResultPayloads.encodeReport(search.solveJob((Task.Solve) task));
             // A merge that failed meanwhile may have exposed half of a delta to this task.
             checkMerges();
             return report;
