@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param callee the handler, or null for the client
  * @param stubs by attempt path, such as {@code pay@2}
  * @param callStubs by call name, such as {@code pay}: for the handler's own attempts that {@code stubs} does not name
- * @param overlapMs starts this long after the start of the previous invocation, or {@link #AFTER_PREVIOUS}
  */
 public record Invocation(
         Request request,
@@ -19,11 +18,7 @@ public record Invocation(
         Map<String, Stub> stubs,
         Map<String, Stub> callStubs,
         FaultSet faults,
-        Mode mode,
-        long overlapMs) {
-    /** Starts when all work of the session's earlier invocations has ended. */
-    public static final long AFTER_PREVIOUS = -1;
-
+        Mode mode) {
     private static final Pattern ATTEMPT_NUMBER = Pattern.compile("@[0-9]+");
 
     /** The handler that served the attempt {@code path} on {@code instance}, whose span had {@code input}. */
@@ -31,16 +26,10 @@ public record Invocation(
 
     /** What the target reports of an invocation. */
     public enum Mode {
-        /** Nothing: the invocation only changes the session's state. */
-        UNTRACED,
         /** Its spans, with the handler or the client as the root. The client does not check the system's final state. */
         TRACED,
         /** For the client only: the evidence of a whole run, with its checks of the final state and any loss of spans. */
         WHOLE_RUN
-    }
-
-    public boolean isTraced() {
-        return mode != Mode.UNTRACED;
     }
 
     /** Returns the stub of the attempt {@code path}, or null if it reaches its callee. */
@@ -50,28 +39,24 @@ public record Invocation(
     }
 
     public Invocation withMode(Mode newMode) {
-        return new Invocation(request, callee, stubs, callStubs, faults, newMode, overlapMs);
+        return new Invocation(request, callee, stubs, callStubs, faults, newMode);
     }
 
     public Invocation withCallee(Callee newCallee) {
-        return new Invocation(request, newCallee, stubs, callStubs, faults, mode, overlapMs);
+        return new Invocation(request, newCallee, stubs, callStubs, faults, mode);
     }
 
     public Invocation withRequest(Request newRequest) {
-        return new Invocation(newRequest, callee, stubs, callStubs, faults, mode, overlapMs);
+        return new Invocation(newRequest, callee, stubs, callStubs, faults, mode);
     }
 
     public Invocation withStubs(Map<String, Stub> newStubs) {
-        return new Invocation(request, callee, newStubs, callStubs, faults, mode, overlapMs);
-    }
-
-    public Invocation withOverlap(long newOverlapMs) {
-        return new Invocation(request, callee, stubs, callStubs, faults, mode, newOverlapMs);
+        return new Invocation(request, callee, newStubs, callStubs, faults, mode);
     }
 
     /** Returns the invocation of the client that runs the whole system, and checks its outcome. */
     public static Invocation ofWholeRun(Request request, FaultSet faults, Map<String, Stub> stubs) {
-        return new Invocation(request, null, stubs, Map.of(), faults, Mode.WHOLE_RUN, AFTER_PREVIOUS);
+        return new Invocation(request, null, stubs, Map.of(), faults, Mode.WHOLE_RUN);
     }
 
     /** Returns {@code attemptPath} without any {@code @NUMBER}. */

@@ -12,23 +12,16 @@ public record Probe(long seed, List<Session> sessions) {
     public static final Probe EMPTY = new Probe(0, List.of());
 
     /**
-     * Invocations that share the state of the system. Each session starts from the state in which a whole run starts.
+     * One invocation, which starts from the state in which a whole run starts.
      *
-     * @param trueTests if set, the counter tests of the invoked handlers ignore their counters: these are true, and the
+     * @param trueTests if set, the counter tests of the invoked handler ignore their counters: these are true, and the
      *     others false. A test is named by the spans from below the handler down to it, joined by {@code /}
      */
-    public record Session(
-            List<Invocation> invocations, @Nullable Set<String> trueTests) {
-        public static Session of(List<Invocation> invocations) {
-            return new Session(invocations, null);
-        }
-    }
+    public record Session(Invocation invocation, @Nullable Set<String> trueTests) {}
 
     /** Returns the experiment that does exactly what this probe does, if it is one whole run without stubs or forced tests; or else null. */
     public @Nullable Experiment findWholeRun() {
-        Invocation only = sessions.size() == 1 && sessions.get(0).invocations().size() == 1
-                ? sessions.get(0).invocations().get(0)
-                : null;
+        Invocation only = sessions.size() == 1 ? sessions.get(0).invocation() : null;
         return only != null
                         && sessions.get(0).trueTests() == null
                         && only.mode() == Invocation.Mode.WHOLE_RUN
@@ -38,11 +31,7 @@ public record Probe(long seed, List<Session> sessions) {
                 : null;
     }
 
-    /** Returns the invocations whose evidence the target returns, in the order of that evidence. */
-    public List<Invocation> listTracedInvocations() {
-        return sessions.stream()
-                .flatMap(session -> session.invocations().stream())
-                .filter(Invocation::isTraced)
-                .toList();
+    public List<Invocation> listInvocations() {
+        return sessions.stream().map(Session::invocation).toList();
     }
 }

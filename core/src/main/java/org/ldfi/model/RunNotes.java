@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param otherPoints the injection points that other runs of the experiment reached and the answer's trace does not
  * @param flakiness set if the outcome kept varying: how it varied. The fault set is then neither a finding nor a pass
  * @param exchanges the client's steps in order, and then the attempts of the answer's trace. A judgement keeps none
- * @param hasCheckCommand whether a command of the user also decides the outcome
  */
 public record RunNotes(
         List<Remark> remarks,
         List<Fault> otherPoints,
         @Nullable String flakiness,
-        List<Exchange> exchanges,
-        boolean hasCheckCommand) {
+        List<Exchange> exchanges) {
     /** Starts the notice that lists services without a fault. */
     public static final String UNTESTED_PREFIX = "not tested: ";
 
@@ -31,11 +29,11 @@ public record RunNotes(
     public static final RunNotes NONE = new RunNotes(List.of(), List.of(), null);
 
     public RunNotes(List<Remark> remarks, List<Fault> otherPoints, @Nullable String flakiness) {
-        this(remarks, otherPoints, flakiness, List.of(), false);
+        this(remarks, otherPoints, flakiness, List.of());
     }
 
     public RunNotes withExchanges(List<Exchange> newExchanges) {
-        return new RunNotes(remarks, otherPoints, flakiness, newExchanges, hasCheckCommand);
+        return new RunNotes(remarks, otherPoints, flakiness, newExchanges);
     }
 
     /**

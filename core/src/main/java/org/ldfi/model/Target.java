@@ -23,7 +23,7 @@ public interface Target extends AutoCloseable {
     /**
      * Runs {@code probe}, if this target can.
      *
-     * @return the evidence of each {@linkplain Probe#listTracedInvocations traced invocation}, or nothing if the target only
+     * @return the evidence of each session, or nothing if the target only
      *     injects faults. Except for a whole run, only its spans and version count. A stubbed attempt has no handler span
      */
     default Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {

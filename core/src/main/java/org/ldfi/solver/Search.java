@@ -38,8 +38,6 @@ public final class Search {
         BUDGET_EXHAUSTED,
         /** The search has ended, but a set whose outcome kept varying leaves its size incomplete. */
         FLAKY,
-        /** The search has ended, but the inferred lineage of some handler is not fully tested. */
-        UNTESTED,
         /** The target gave two answers to one experiment, or changed its version. This status is final. */
         NONDETERMINISTIC
     }
@@ -178,10 +176,7 @@ public final class Search {
         if (getSearchedSize() == options.maxFaults()) {
             return getCompleteSize() == options.maxFaults() ? Status.COMPLETE : Status.FLAKY;
         }
-        if (host.getStrategy().hasEndedIncomplete()
-                && conclusions.getTable().getConfirmedSize() >= options.maxFaults()) {
-            return Status.UNTESTED;
-        }
+
         return tasks.isBudgetExhausted() ? Status.BUDGET_EXHAUSTED : Status.RUNNING;
     }
 

@@ -118,7 +118,7 @@ public final class SearchPlanner {
     }
 
     /** Counts the sets of up to k points, for each distinct request under one seed. */
-    private double countWholeRuns(TargetProfile profile) {
+    public double countWholeRuns(TargetProfile profile) {
         double setCount = 0;
         double sizeCount = 1;
         for (int size = 0; size <= Math.min(options.maxFaults(), profile.pointCount()); size++) {

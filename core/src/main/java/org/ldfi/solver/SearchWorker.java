@@ -109,8 +109,7 @@ public final class SearchWorker {
         if (probed.probe().sessions().isEmpty()) {
             return new TaskResult.Ran(task.id(), UNKNOWN_PROBE, ByteString.EMPTY, elapsedMs);
         }
-        if (traces.isEmpty()
-                || traces.size() != probed.probe().listTracedInvocations().size()) {
+        if (traces.isEmpty() || traces.size() != probed.probe().sessions().size()) {
             return reduceTargetFailure(task.id(), "the probe has " + traces.size() + " traces", elapsedMs);
         }
         Judgement judgement =

@@ -34,11 +34,6 @@ public interface Strategy {
     /** Returns the largest size up to which every minimal failing set has been reported, or -1. */
     int getCompleteSize();
 
-    /** Returns whether the strategy has done all that it can, and left a size incomplete. Its notices say why. */
-    default boolean hasEndedIncomplete() {
-        return false;
-    }
-
     /** Returns what the user must be told now, or with {@code hasStopped} as the reason for an incomplete answer. */
     default List<String> getNotices(boolean hasStopped) {
         return List.of();

@@ -136,7 +136,7 @@ public final class Campaign {
         return switch (getSearch().getStatus()) {
             case BUDGET_EXHAUSTED -> StopReason.STOP_REASON_MAX_EXPERIMENTS;
             case FLAKY -> StopReason.STOP_REASON_FLAKY;
-            case UNTESTED -> StopReason.STOP_REASON_UNTESTED;
+
             default -> isOverTime ? StopReason.STOP_REASON_MAX_DURATION : StopReason.STOP_REASON_NONE;
         };
     }

@@ -54,8 +54,8 @@ final class ControlSession implements Target {
             return target.runProbe(probe);
         }
         List<Probe.Session> sessions = new ArrayList<>(probe.sessions());
-        sessions.add(Probe.Session.of(List.of(Invocation.ofWholeRun(control.request(), control.faults(), Map.of()))));
-        int traceCount = probe.listTracedInvocations().size();
+        sessions.add(new Probe.Session(Invocation.ofWholeRun(control.request(), control.faults(), Map.of()), null));
+        int traceCount = probe.sessions().size();
         return target.runProbe(new Probe(probe.seed(), sessions))
                 .filter(traces -> traces.size() == traceCount + 1)
                 .map(traces -> {

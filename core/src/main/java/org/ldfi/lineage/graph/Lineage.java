@@ -135,7 +135,7 @@ public final class Lineage {
         Observation.Builder observation =
                 Observation.newBuilder().setStructured(true).setAttributesTraced(isTraced);
         addNewTests(traces, observation);
-        List<Invocation> invocations = probe.listTracedInvocations();
+        List<Invocation> invocations = probe.listInvocations();
         long key = partition.getGraphKey(probe.seed(), invocations.get(0).request(), isTraced);
         TraceReducer reducer = new TraceReducer(graphs.getOrDefault(key, emptyGraph), Set.of());
         try {

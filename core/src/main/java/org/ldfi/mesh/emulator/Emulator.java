@@ -44,15 +44,14 @@ public final class Emulator implements Target {
     public Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {
         List<Evidence> traces = new ArrayList<>();
         for (Probe.Session session : probe.sessions()) {
-            traces.addAll(runSession(probe.seed(), session));
+            traces.add(runSession(probe.seed(), session));
         }
         return Optional.of(traces);
     }
 
-    /** Returns the evidence of the traced invocations of {@code session}. */
-    List<Evidence> runSession(long seed, Probe.Session session) throws TargetException {
+    Evidence runSession(long seed, Probe.Session session) throws TargetException {
         try {
-            return ProbeSession.runSession(mesh, seed, session);
+            return VirtualNetwork.runSession(mesh, seed, session);
         } catch (SpanLimitException exception) {
             throw new LimitExceededException("a probe exceeds " + exception.getMessage());
         }

@@ -10,7 +10,6 @@ import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.service.CompiledMesh;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.Invocation;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Promises;
 import org.ldfi.model.Target;
@@ -62,14 +61,12 @@ public final class PlainEmulator implements Target {
 
     @Override
     public Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {
-        List<Invocation> invocations = probe.listTracedInvocations();
+
         SplittableRandom random = new SplittableRandom(0);
-        List<Evidence> traces = new ArrayList<>(invocations.size());
+        List<Evidence> traces = new ArrayList<>(probe.sessions().size());
         for (Probe.Session session : probe.sessions()) {
-            for (Evidence evidence : emulator.runSession(probe.seed(), session)) {
-                Invocation invocation = invocations.get(traces.size());
-                traces.add(new PlainTrace(digests, invocation.request(), noisePercent, random).convert(evidence));
-            }
+            traces.add(new PlainTrace(digests, session.invocation().request(), noisePercent, random)
+                    .convert(emulator.runSession(probe.seed(), session)));
         }
         return Optional.of(traces);
     }

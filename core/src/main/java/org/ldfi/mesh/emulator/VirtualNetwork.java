@@ -2,7 +2,6 @@ package org.ldfi.mesh.emulator;
 
 import java.util.BitSet;
 import java.util.Locale;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Result;
 import org.ldfi.mesh.service.CallSite;
@@ -16,7 +15,7 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.LimitExceededException;
-import org.ldfi.model.Response;
+import org.ldfi.model.Probe;
 import org.ldfi.model.Span;
 import org.ldfi.model.Stub;
 import org.ldfi.model.TargetException;
@@ -42,9 +41,9 @@ public final class VirtualNetwork extends EventQueue implements Network {
         Hosts createHosts(VirtualNetwork network, ServiceHost localHost);
     }
 
-    private VirtualNetwork(CompiledMesh mesh, Experiment experiment, Counters counters, HostsFactory hostsFactory) {
+    private VirtualNetwork(CompiledMesh mesh, Experiment experiment, HostsFactory hostsFactory) {
         latencyMs = mesh.getNetworkLatencyMs();
-        this.counters = counters;
+        counters = new Counters(mesh.getCounterCount());
         faults = new FaultTable(experiment.faults());
         localHost = new ServiceHost(
                 mesh,
@@ -58,39 +57,33 @@ public final class VirtualNetwork extends EventQueue implements Network {
     public static Evidence runExperiment(CompiledMesh mesh, Experiment experiment, HostsFactory hostsFactory)
             throws TargetException {
         try {
-            return new VirtualNetwork(mesh, experiment, new Counters(mesh.getCounterCount()), hostsFactory)
-                    .runToCompletion();
+            return new VirtualNetwork(mesh, experiment, hostsFactory).runToCompletion(null);
         } catch (SpanLimitException exception) {
             throw new LimitExceededException(
                     "the run of [" + experiment.faults() + "] exceeds " + exception.getMessage());
         }
     }
 
-    /** Returns a network whose first event, at {@code startMs}, starts {@code invocation}. The caller runs its events. */
-    static VirtualNetwork scheduleInvocation(
-            CompiledMesh mesh, long seed, Invocation invocation, Counters counters, long startMs) {
+    /** Returns the evidence of {@code session}. */
+    static Evidence runSession(CompiledMesh mesh, long seed, Probe.Session session) throws TargetException {
+        Invocation invocation = session.invocation();
         Experiment experiment = new Experiment(seed, invocation.request(), invocation.faults());
         VirtualNetwork network =
-                new VirtualNetwork(mesh, experiment, counters, (unused, host) -> new Emulator.InProcessHosts(host));
+                new VirtualNetwork(mesh, experiment, (unused, host) -> new Emulator.InProcessHosts(host));
         network.stubs = new StubTable(invocation);
         network.isWholeRun = invocation.mode() == Invocation.Mode.WHOLE_RUN;
+        network.localHost.forceTests(session.trueTests());
         Invocation.Callee callee = invocation.callee();
-        if (callee == null) {
-            network.schedule(startMs, () -> network.client = Client.start(network.localHost));
+        return network.runToCompletion(callee == null ? null : mesh.getCallSite(callee.path()));
+    }
+
+    /** Runs the handler of {@code isolatedSite}, or the client if that is null. */
+    private Evidence runToCompletion(@Nullable CallSite isolatedSite) throws TargetException {
+        if (isolatedSite == null) {
+            client = Client.start(localHost);
         } else {
-            CallSite site = mesh.getCallSite(callee.path());
-            network.schedule(startMs, () -> network.localHost.startIsolatedHandler(site));
+            localHost.startIsolatedHandler(isolatedSite);
         }
-        return network;
-    }
-
-    /** See {@link org.ldfi.model.Probe.Session#trueTests}. */
-    void forceTests(@Nullable Set<String> trueTests) {
-        localHost.forceTests(trueTests);
-    }
-
-    private Evidence runToCompletion() throws TargetException {
-        client = Client.start(localHost);
         for (long timeMs = 0; timeMs != NEVER; ) {
             advanceTo(timeMs);
             runCurrentEvents();
@@ -101,7 +94,7 @@ public final class VirtualNetwork extends EventQueue implements Network {
     }
 
     /** Returns the evidence, after all work has ended. */
-    Evidence collectEvidence() throws TargetException {
+    private Evidence collectEvidence() throws TargetException {
         localHost.recordTruncatedSpans();
         Client.Report report = client == null ? null : client.finishRun(isWholeRun ? counters::getTotal : null);
         if (report == null || !isWholeRun) {
@@ -127,10 +120,8 @@ public final class VirtualNetwork extends EventQueue implements Network {
         if (stub == null) {
             schedule(latencyMs, () -> deliverRequest(request));
         } else if (stub.action() != Stub.Action.DROP) {
-            Response response = stub.response();
-            Result result = response == null
-                    ? Result.UNAVAILABLE
-                    : Result.valueOf(response.result().toUpperCase(Locale.ROOT));
+            String label = stub.result();
+            Result result = label == null ? Result.UNAVAILABLE : Result.valueOf(label.toUpperCase(Locale.ROOT));
             schedule(latencyMs + stub.delayMs(), () -> sendResponse(new ResponseMessage(request.attemptId(), result)));
         }
     }

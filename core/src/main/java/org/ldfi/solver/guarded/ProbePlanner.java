@@ -17,7 +17,6 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Request;
-import org.ldfi.model.Response;
 import org.ldfi.model.Results;
 import org.ldfi.model.Stub;
 import org.ldfi.solver.guarded.proto.Job;
@@ -158,9 +157,8 @@ final class ProbePlanner {
                         decodeStubs(script.getAttemptStubsList(), Map.of()),
                         decodeStubs(script.getCallStubsList(), defaultStubs),
                         FaultSet.EMPTY,
-                        callee == null ? Invocation.Mode.WHOLE_RUN : Invocation.Mode.TRACED,
-                        Invocation.AFTER_PREVIOUS);
-                sessions.add(new Probe.Session(List.of(invocation), Set.copyOf(script.getTrueTestsList())));
+                        callee == null ? Invocation.Mode.WHOLE_RUN : Invocation.Mode.TRACED);
+                sessions.add(new Probe.Session(invocation, Set.copyOf(script.getTrueTestsList())));
             }
         }
         return new Probe(plan.getSeed(), sessions);
@@ -181,7 +179,7 @@ final class ProbePlanner {
             if (message.getResult().equals(Results.UNAVAILABLE)) {
                 stub = new Stub(Stub.Action.REFUSE, null, message.getDelayMs());
             } else if (message.hasResult()) {
-                stub = new Stub(Stub.Action.RESPOND, new Response(message.getResult(), null), message.getDelayMs());
+                stub = new Stub(Stub.Action.RESPOND, message.getResult(), message.getDelayMs());
             }
             stubs.put(message.getName(), stub);
         }

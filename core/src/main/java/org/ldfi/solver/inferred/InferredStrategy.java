@@ -19,6 +19,7 @@ import org.ldfi.model.Outcome;
 import org.ldfi.solver.Handover;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchPlanner;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Strategy;
 import org.ldfi.solver.StrategyContext;
@@ -80,6 +81,7 @@ public final class InferredStrategy implements Strategy {
                 .setProfile(Profile.newBuilder()
                         .setSeed(seeds.get(concludedCount))
                         .setSpanCount(profile.countPlainSpans())
+                        .setWholeRunCount(new SearchPlanner(options).countWholeRuns(profile))
                         .addAllStateKeys(
                                 Objects.requireNonNull(profile.promises().stateKeys()))
                         .addAllCheckKeys(

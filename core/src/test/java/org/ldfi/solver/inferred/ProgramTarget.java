@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -96,8 +97,7 @@ record ProgramTarget(List<HandlerProgram> programs, boolean countsExecutions, bo
     @Override
     public Optional<List<Evidence>> runProbe(Probe probe) {
         return Optional.of(probe.sessions().stream()
-                .map(session -> new Run(this, session.trueTests())
-                        .runInvocation(session.invocations().get(0)))
+                .map(session -> new Run(this, session.trueTests()).runInvocation(session.invocation()))
                 .toList());
     }
 
@@ -297,9 +297,7 @@ record ProgramTarget(List<HandlerProgram> programs, boolean countsExecutions, bo
                 Stub stub = invocation.findStub(path);
                 if (stub != null) {
                     if (stub.action() != Stub.Action.DROP) {
-                        String result = stub.response() == null
-                                ? Results.UNAVAILABLE
-                                : stub.response().result();
+                        String result = Objects.requireNonNullElse(stub.result(), Results.UNAVAILABLE);
                         scheduleAction(2 * LATENCY_MS + stub.delayMs(), () -> endAttempt.accept(result));
                     }
                 } else if (!hasFault(FaultKind.DROP_REQUEST, path)) {

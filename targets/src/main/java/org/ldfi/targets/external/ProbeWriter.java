@@ -8,7 +8,6 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Probe;
-import org.ldfi.model.Response;
 import org.ldfi.model.Stub;
 import tools.jackson.core.JsonGenerator;
 
@@ -23,7 +22,7 @@ final class ProbeWriter {
             json.writeArrayPropertyStart("sessions");
             for (Probe.Session session : probe.sessions()) {
                 json.writeStartArray();
-                session.invocations().forEach(invocation -> writeInvocation(json, invocation, session.trueTests()));
+                writeInvocation(json, session.invocation(), session.trueTests());
                 json.writeEndArray();
             }
             json.writeEndArray().writeEndObject();
@@ -49,9 +48,8 @@ final class ProbeWriter {
         json.writeObjectPropertyStart("stubs");
         stubs.forEach((name, stub) -> {
             json.writeObjectPropertyStart(name).writeStringProperty("action", formatLabel(stub.action()));
-            Response response = stub.response();
-            if (response != null) {
-                json.writeStringProperty("result", response.result());
+            if (stub.result() != null) {
+                json.writeStringProperty("result", stub.result());
             }
             json.writeNumberProperty("delay_ms", stub.delayMs()).writeEndObject();
         });

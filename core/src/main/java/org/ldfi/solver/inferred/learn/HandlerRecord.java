@@ -113,13 +113,7 @@ final class HandlerRecord {
         return new Script(
                 site,
                 new Invocation(
-                        site.getRequest(),
-                        site.getCallee(),
-                        stubs,
-                        callStubs,
-                        FaultSet.EMPTY,
-                        Invocation.Mode.TRACED,
-                        Invocation.AFTER_PREVIOUS),
+                        site.getRequest(), site.getCallee(), stubs, callStubs, FaultSet.EMPTY, Invocation.Mode.TRACED),
                 true);
     }
 

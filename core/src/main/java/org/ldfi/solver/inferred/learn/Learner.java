@@ -2,6 +2,7 @@ package org.ldfi.solver.inferred.learn;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.solver.SearchOptions;
@@ -28,6 +29,7 @@ public final class Learner {
     private static final int MAX_COVERAGE_BEFORE_FINDINGS = 1000;
 
     private final long seed;
+    private final double wholeRunCount;
     private final Knowledge knowledge;
     private final RequestClasses classes;
     private final Conformance conformance;
@@ -49,6 +51,7 @@ public final class Learner {
     /** The probes get ids from {@code firstProbeId} on. */
     public Learner(SearchOptions options, Profile profile, int firstProbeId) {
         seed = profile.getSeed();
+        wholeRunCount = profile.getWholeRunCount();
         knowledge = new Knowledge(options, profile);
         classes = new RequestClasses(knowledge);
         SiblingModels siblings = new SiblingModels(knowledge);
@@ -133,8 +136,16 @@ public final class Learner {
         }
         verification = null;
         planStages(learningStages);
-        isCovering |= round.getProbeCount() == 0
-                && conformance.estimateRemainingExperiments() <= MAX_COVERAGE_BEFORE_FINDINGS;
+        if (round.getProbeCount() == 0) {
+            long coverageCount = conformance.estimateRemainingExperiments();
+            isCovering |= coverageCount <= MAX_COVERAGE_BEFORE_FINDINGS;
+            if (coverageCount > Math.max(MAX_COVERAGE_BEFORE_FINDINGS, wholeRunCount)) {
+                throw new ModelException(String.format(
+                        Locale.ROOT,
+                        "its combinations of call results need about %,d experiments, which is more than its fault sets do",
+                        coverageCount));
+            }
+        }
         if (isCovering) {
             planStages(coverageStages);
         }

@@ -88,14 +88,14 @@ public final class ModelTarget implements Target {
         return true;
     }
 
-    /** Runs a probe of the guarded search, each of whose sessions has one invocation. */
+    /** Runs a probe of the guarded search. */
     @Override
     public Optional<List<Evidence>> runProbe(Probe probe) {
         return Optional.of(probe.sessions().stream().map(this::runSession).toList());
     }
 
     private Evidence runSession(Probe.Session session) {
-        Invocation invocation = session.invocations().get(0);
+        Invocation invocation = session.invocation();
         Invocation.Callee callee = invocation.callee();
         Site site = callee == null
                 ? classes.get(parseIndex(invocation.request())).client()

@@ -102,13 +102,7 @@ final class RequestClasses implements Stage {
                 group -> Query.createRecording(new Script(
                         client,
                         new Invocation(
-                                getRequest(group),
-                                null,
-                                Map.of(),
-                                refusals,
-                                FaultSet.EMPTY,
-                                Invocation.Mode.TRACED,
-                                Invocation.AFTER_PREVIOUS),
+                                getRequest(group), null, Map.of(), refusals, FaultSet.EMPTY, Invocation.Mode.TRACED),
                         true)),
                 group -> 4 * record.estimateSpanCount(0),
                 Round.ALL_REPORTS,

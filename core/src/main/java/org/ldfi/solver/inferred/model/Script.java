@@ -43,8 +43,7 @@ public record Script(Site site, Invocation invocation, boolean forcesTests) {
             }
         });
         return new Probe.Session(
-                List.of(trueTests.isEmpty() ? invocation : invocation.withStubs(attemptStubs)),
-                forcesTests ? trueTests : null);
+                trueTests.isEmpty() ? invocation : invocation.withStubs(attemptStubs), forcesTests ? trueTests : null);
     }
 
     /** Returns a digest of all that the target gets. */

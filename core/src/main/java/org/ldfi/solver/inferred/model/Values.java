@@ -1,6 +1,5 @@
 package org.ldfi.solver.inferred.model;
 
-import org.ldfi.model.Response;
 import org.ldfi.model.Results;
 import org.ldfi.model.Stub;
 
@@ -23,14 +22,14 @@ public final class Values {
 
     /** Returns the value of an attempt that {@code stub} answers in time. The stub must not forward the attempt. */
     public static String getValue(Stub stub) {
-        Response response = stub.response();
-        if (response != null) {
-            return response.result();
+        String result = stub.result();
+        if (result != null) {
+            return result;
         }
         return stub.action() == Stub.Action.DROP ? Results.TIMEOUT : Results.UNAVAILABLE;
     }
 
     public static Stub createStub(String value) {
-        return new Stub(Stub.Action.RESPOND, new Response(value, null), 0);
+        return new Stub(Stub.Action.RESPOND, value, 0);
     }
 }
