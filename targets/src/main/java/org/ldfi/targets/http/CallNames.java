@@ -41,7 +41,10 @@ final class CallNames {
     /** The plain TCP services whose commands the proxy cannot delimit. */
     final Set<String> servicesWithUnknownProtocol = ConcurrentHashMap.newKeySet();
 
-    private final Set<String> bypassedInstances = new ConcurrentSkipListSet<>();
+    /** How many connections callers keep to each instance between requests. */
+ final Map<String, AtomicInteger> standingCountsByInstance = new ConcurrentHashMap<>();
+
+ private final Set<String> bypassedInstances = new ConcurrentSkipListSet<>();
     private final Set<String> ignoredCalls = new ConcurrentSkipListSet<>();
     private final Set<String> longStreamNames = new ConcurrentSkipListSet<>();
 

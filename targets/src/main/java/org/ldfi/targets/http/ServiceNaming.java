@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -77,6 +79,11 @@ final class ServiceNaming implements CallNaming {
                         Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
             }
         }
+    }
+
+    @Override
+    public AtomicInteger getStandingConnectionCount() {
+        return names.standingCountsByInstance.computeIfAbsent(instance.name(), name -> new AtomicInteger());
     }
 
     @Override

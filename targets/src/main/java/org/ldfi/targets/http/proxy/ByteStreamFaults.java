@@ -25,7 +25,7 @@ final class ByteStreamFaults extends ConnectionFaults {
     private boolean awaitsReply;
 
     ByteStreamFaults(InstanceProxy instance, Channel caller) {
-        super(instance, caller);
+        super(instance, caller, instance.registry.getExclusiveRun() == null);
         if (instance.route.naming().hasUnknownProtocol()) {
             framer.markUnknown();
         }

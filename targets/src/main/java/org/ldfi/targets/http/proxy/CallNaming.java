@@ -1,5 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** How the calls to one service are named. The proxy's event loop calls these methods, so they must not block. */
 public interface CallNaming {
     /** Returns whether requests enter the system here, so that the further calls of an unknown trace are outside traffic. */
@@ -33,6 +35,11 @@ public interface CallNaming {
 
     /** Records that the service has answered bytes that are no whole command of a protocol that the proxy knows. */
     default void recordUnknownProtocol() {}
+
+    /** Returns the variable that holds how many connections callers keep to this instance between requests. */
+    default AtomicInteger getStandingConnectionCount() {
+        return new AtomicInteger();
+    }
 
     default boolean hasUnknownProtocol() {
         return false;

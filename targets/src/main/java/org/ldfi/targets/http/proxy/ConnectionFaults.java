@@ -20,10 +20,11 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     private boolean isEnding;
     private @Nullable Attempt droppedAttempt;
 
-    ConnectionFaults(InstanceProxy instance, Channel caller) {
+    /** {@code isStanding} says whether the connection was opened for no request of a run. */
+ ConnectionFaults(InstanceProxy instance, Channel caller, boolean isStanding) {
         this.instance = instance;
         this.caller = caller;
-        instance.standingConnections.addConnection(caller, instance.registry.getExclusiveRun() == null);
+        instance.standingConnections.addConnection(caller, isStanding);
     }
 
     /** Consumes {@code bytes}, and returns how many of them precede a message that does not arrive. */

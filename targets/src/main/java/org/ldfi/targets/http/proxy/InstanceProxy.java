@@ -37,7 +37,7 @@ final class InstanceProxy {
     final RunRegistry registry;
     final EventLoop eventLoop;
 
-    final StandingConnections standingConnections = new StandingConnections();
+    final StandingConnections standingConnections;
     /** Whether a caller has opened a WebSocket, whose messages carry no trace id. */
     volatile boolean hasWebSocket;
 
@@ -53,6 +53,7 @@ final class InstanceProxy {
             throws IOException {
         this.route = route;
         this.registry = registry;
+ this.standingConnections = new StandingConnections(route.naming().getStandingConnectionCount());
         this.eventLoop = eventLoop;
         this.listener = Listener.start(eventLoop, address, this::acceptCaller);
     }

@@ -181,7 +181,7 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
         }
         if (isEnd && isUpgrade && output.isTransparent()) {
             Tunnel.Filter filter = WebSocketFaults.isWebSocketUpgrade(head)
-                    ? new WebSocketFaults(relay.instance, caller)
+                    ? new WebSocketFaults(relay.instance, caller, attempt == null)
                     : Tunnel.Filter.NONE;
             replaceHandlers(() -> Tunnel.connectChannels(caller, relay.upstream, filter));
         } else if (isEnd) {

@@ -1,5 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -15,21 +17,30 @@ final class StandingConnections {
     /** The time for a caller to finish its handshake on loopback, once it has connected. */
     private static final long HANDSHAKE_MS = 20;
 
-    private int openCount;
-    private int openedWhileIdleCount;
-    private int expectedCount;
-    /** The waits that ended with a reconnection, less those that timed out. Callers that reconnect on demand make it negative. */
-    private int reconnectionBalance;
+    /** How many connections callers keep. All copies share it, so that it also holds for the first run on a new one. */
+    private final AtomicInteger expectedCount;
 
-    /** Adds {@code caller}. One that opens while no request is served shows that its caller connects in advance. */
-    synchronized void addConnection(Channel caller, boolean isIdle) {
-        changeCounts(1, isIdle);
-        caller.closeFuture().addListener(closed -> changeCounts(-1, isIdle));
+    private int openCount;
+    private int standingCount;
+    /**
+     * The waits that ended with a reconnection, less those that timed out. Callers that reconnect on demand make it
+     * negative, which ends the waits. It starts at 1, so that one timeout on a busy machine does not.
+     */
+    private int reconnectionBalance = 1;
+
+    StandingConnections(AtomicInteger expectedCount) {
+        this.expectedCount = expectedCount;
     }
 
-    private synchronized void changeCounts(int change, boolean wasOpenedWhileIdle) {
+    /** Adds {@code caller}. {@code isStanding} says whether it was opened for no request of a run. */
+    synchronized void addConnection(Channel caller, boolean isStanding) {
+        changeCounts(1, isStanding);
+        caller.closeFuture().addListener(closed -> changeCounts(-1, isStanding));
+    }
+
+    private synchronized void changeCounts(int change, boolean isStanding) {
         openCount += change;
-        openedWhileIdleCount += wasOpenedWhileIdle ? change : 0;
+        standingCount += isStanding ? change : 0;
         notifyAll();
     }
 
@@ -47,16 +58,19 @@ final class StandingConnections {
 
     /** Returns whether a connection was awaited and has opened. */
     private synchronized boolean awaitExpectedCount() throws InterruptedException {
-        boolean mustWait = openCount < expectedCount && reconnectionBalance >= 0;
+        int requiredCount = expectedCount.accumulateAndGet(standingCount, Math::max);
+        if (openCount >= requiredCount || reconnectionBalance < 0) {
+            return false;
+        }
         long deadlineNanos = System.nanoTime() + RECONNECTION_TIMEOUT.toNanos();
-        while (mustWait && openCount < expectedCount && deadlineNanos - System.nanoTime() > 0) {
+        while (openCount < requiredCount && deadlineNanos - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
         }
-        boolean isComplete = openCount >= expectedCount;
-        if (mustWait) {
-            reconnectionBalance += isComplete ? 1 : -1;
+        boolean isComplete = openCount >= requiredCount;
+        reconnectionBalance += isComplete ? 1 : -1;
+        if (!isComplete) {
+            expectedCount.set(standingCount);
         }
-        expectedCount = Math.max(isComplete ? expectedCount : 0, openedWhileIdleCount);
-        return mustWait && isComplete;
+        return isComplete;
     }
 }

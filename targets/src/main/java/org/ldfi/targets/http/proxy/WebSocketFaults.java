@@ -13,8 +13,8 @@ final class WebSocketFaults extends ConnectionFaults {
     private final WebSocketFramer callerFramer = new WebSocketFramer();
     private final WebSocketFramer instanceFramer = new WebSocketFramer();
 
-    WebSocketFaults(InstanceProxy instance, Channel caller) {
-        super(instance, caller);
+    WebSocketFaults(InstanceProxy instance, Channel caller, boolean isStanding) {
+ super(instance, caller, isStanding);
         instance.hasWebSocket = true;
     }
 

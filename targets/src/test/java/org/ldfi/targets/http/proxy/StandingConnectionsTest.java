@@ -1,5 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,12 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class StandingConnectionsTest {
     @Test
-    void runWaitsForAConnectionThatWasOpenedBetweenRequestsAndThenClosed() throws InterruptedException {
-        StandingConnections connections = new StandingConnections();
-        EmbeddedChannel first = new EmbeddedChannel();
-        connections.addConnection(first, true);
-        connections.awaitReconnection();
-        first.finishAndReleaseAll();
+    void firstRunOnANewCopyWaitsForTheConnectionThatAnotherCopyHas() throws InterruptedException {
+        AtomicInteger expectedCount = new AtomicInteger();
+        StandingConnections otherCopy = new StandingConnections(expectedCount);
+        otherCopy.addConnection(new EmbeddedChannel(), true);
+        otherCopy.addConnection(new EmbeddedChannel(), false);
+        otherCopy.awaitReconnection();
+        assertThat(expectedCount).hasValue(1);
+        StandingConnections connections = new StandingConnections(expectedCount);
 
         Thread nextRun = new Thread(connections::awaitReconnection);
         nextRun.start();
