@@ -40,10 +40,22 @@ the order that breaks sagas. The caller has closed its connection by then, and a
 
 ## Results
 
-RESULTS
+Whole campaigns with the default window of 35 s, several at once on a shared machine of 32 cores, so the times are rough.
+
+| case | 0.2.0 | now | seconds |
+| --- | --- | --- | --- |
+| Split MongoDB command, never, always or randomly split | found, PASS, flaky | found in each form | 10 to 20 |
+| Cursor of server-sent events, k=2 | PASS | `crash-mid-response:...#4`; the twin passes | 70 to 90 |
+| WebSocket, k=2 | PASS | three single faults; the twin passes | 65 to 175 |
+| Late booking, k=1 with `delay-request` | PASS | found; the twin passes | 55 to 70 |
+
+The effect of each change alone was not measured, except that each of these cases needs only its own fault.
 
 ## Wrong guesses
 
 - Workers without a port: "no `$PORT` in the command" seemed to identify them. The project's own example starts nginx from a script that reads `PORT`. Such a
   process now gets 5 s to open its port, and `ready: started` or `ready: port` removes the guess.
+- Counting only the connections that open between runs seemed enough. Under a load average of 160, the WebSocket twin was flaky once in ten campaigns. The
+  likely cause, which was not confirmed, is a socket that opened during a new copy's first run. Now a handshake without a run's context counts whenever it comes, and
+  all copies share the count.
 - The cut seemed harmless to corrected systems. Python's `IncompleteRead` is no `OSError`, so a caller that handles every connection error fails under it.

@@ -42,9 +42,9 @@ final class CallNames {
     final Set<String> servicesWithUnknownProtocol = ConcurrentHashMap.newKeySet();
 
     /** How many connections callers keep to each instance between requests. */
- final Map<String, AtomicInteger> standingCountsByInstance = new ConcurrentHashMap<>();
+    final Map<String, AtomicInteger> standingCountsByInstance = new ConcurrentHashMap<>();
 
- private final Set<String> bypassedInstances = new ConcurrentSkipListSet<>();
+    private final Set<String> bypassedInstances = new ConcurrentSkipListSet<>();
     private final Set<String> ignoredCalls = new ConcurrentSkipListSet<>();
     private final Set<String> longStreamNames = new ConcurrentSkipListSet<>();
 

@@ -1,11 +1,10 @@
 package org.ldfi.targets.http;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -21,7 +21,7 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     private @Nullable Attempt droppedAttempt;
 
     /** {@code isStanding} says whether the connection was opened for no request of a run. */
- ConnectionFaults(InstanceProxy instance, Channel caller, boolean isStanding) {
+    ConnectionFaults(InstanceProxy instance, Channel caller, boolean isStanding) {
         this.instance = instance;
         this.caller = caller;
         instance.standingConnections.addConnection(caller, isStanding);

@@ -53,7 +53,7 @@ final class InstanceProxy {
             throws IOException {
         this.route = route;
         this.registry = registry;
- this.standingConnections = new StandingConnections(route.naming().getStandingConnectionCount());
+        this.standingConnections = new StandingConnections(route.naming().getStandingConnectionCount());
         this.eventLoop = eventLoop;
         this.listener = Listener.start(eventLoop, address, this::acceptCaller);
     }

@@ -1,10 +1,9 @@
 package org.ldfi.targets.http.proxy;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The connections that callers keep to one instance between requests, such as a WebSocket. A fault or a restart closes

@@ -14,7 +14,7 @@ final class WebSocketFaults extends ConnectionFaults {
     private final WebSocketFramer instanceFramer = new WebSocketFramer();
 
     WebSocketFaults(InstanceProxy instance, Channel caller, boolean isStanding) {
- super(instance, caller, isStanding);
+        super(instance, caller, isStanding);
         instance.hasWebSocket = true;
     }
 
