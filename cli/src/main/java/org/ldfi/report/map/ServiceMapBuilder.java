@@ -80,10 +80,10 @@ public final class ServiceMapBuilder {
         servicesByFault.forEach((fault, service) -> service.ifPresent(name ->
                 faultsByService.computeIfAbsent(name, absent -> new HashSet<>()).add(fault)));
         faultsByService.forEach(
-                (service, faults) -> tallySets(getTally(service), counts, sets.countSetsWithout(faults::contains)));
+                (service, faults) -> countSets(getTally(service), counts, sets.countSetsWithout(faults::contains)));
     }
 
-    private static void tallySets(Tally tally, Map<String, Long> counts, Map<String, Long> countsElsewhere) {
+    private static void countSets(Tally tally, Map<String, Long> counts, Map<String, Long> countsElsewhere) {
         tally.isInScope = true;
         counts.forEach((findingId, count) -> {
             long countAtService = count - countsElsewhere.getOrDefault(findingId, 0L);

@@ -57,12 +57,12 @@ public record SetLabel(long seed, BitSet requests, String findingId, boolean pre
         return union;
     }
 
-    /** Returns {@code left} without the seeds and requests of {@code right}, whatever their finding. */
-    static List<SetLabel> subtractLabels(List<SetLabel> left, List<SetLabel> right) {
+    /** Returns {@code labels} without the seeds and requests of {@code removed}, whatever their finding. */
+    static List<SetLabel> subtractLabels(List<SetLabel> labels, List<SetLabel> removed) {
         List<SetLabel> difference = new ArrayList<>();
-        for (SetLabel label : left) {
+        for (SetLabel label : labels) {
             BitSet remaining = label.requests;
-            for (SetLabel other : right) {
+            for (SetLabel other : removed) {
                 if (other.seed == label.seed && remaining.intersects(other.requests)) {
                     remaining = (BitSet) remaining.clone();
                     remaining.andNot(other.requests);
