@@ -9,7 +9,7 @@ One campaign on `mesh generate --shape wide --request-count 10000` shows what th
 
 | part | bytes | compressed | who needs it |
 | --- | --- | --- | --- |
-| The definition | 3.2 MB | about a tenth | Every worker with a task |
+| The definition | 3.2 MB | 0.24 MB | Every worker with a task |
 | The graph, in 7 deltas | 2.1 MB | 1.1 MB | Every worker with a task |
 | The scripts of 103 probes | 3.6 MB | 0.8 MB | One worker each |
 | The log | 14.7 MB | 4.2 MB | The followers |

@@ -123,6 +123,7 @@ class LocalNodes:
         logs = [(self._log_directory / f"{name}.log").read_text() for name in self.coordinators]
         self._figures["eviction_count"] = sum(log.count("evicting worker") for log in logs)
         self._figures["silence_count"] = sum(log.count(" is silent: ") for log in logs)
+        self._figures["slow_entry_count"] = sum(log.count("applying entry") for log in logs)
         self._figures["leadership_count"] = sum(log.count("the leader of term") for log in logs)
         self._figures["coordinator_sent_bytes"] = [
             self._read_sent_bytes(name) for name, node in self.coordinators.items() if node.process.poll() is None

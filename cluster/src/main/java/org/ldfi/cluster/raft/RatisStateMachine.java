@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -34,11 +35,18 @@ import org.ldfi.cluster.store.CommitMark;
 import org.ldfi.cluster.store.LogPositions;
 import org.ldfi.cluster.store.SegmentDirectory;
 import org.ldfi.files.SyncedFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Passes the entries, snapshots and leadership changes of Ratis to a {@link LogStateMachine}. */
 final class RatisStateMachine extends BaseStateMachine {
     /** What Ratis keeps on the heap for each entry that is not yet compacted, whatever the entry's size. */
     private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    /** No poll is answered while an entry is applied, and a worker expects an answer each second. */
+    private static final long MIN_LOGGED_APPLY_MS = 1_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
 
     private final LogStateMachine delegate;
     private final VoterChange voterChange;
@@ -130,7 +138,13 @@ final class RatisStateMachine extends BaseStateMachine {
             try {
                 commitMark.advanceMark(entry.getTerm(), entry.getIndex());
                 if (!voterChange.applyEntry(data)) {
+                    long startNanos = System.nanoTime();
                     delegate.applyEntry(entry.getIndex(), entry.getTerm(), data);
+                    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+                    if (elapsedMs >= MIN_LOGGED_APPLY_MS) {
+                        LOGGER.warn(
+                                "applying entry {} of {} bytes took {} ms", entry.getIndex(), data.size(), elapsedMs);
+                    }
                 }
             } catch (IOException | RuntimeException | Error e) {
                 applyFailure = e;
