@@ -113,11 +113,12 @@ final class CombinationScripts {
         List<Script> scripts = new ArrayList<>();
         for (Node.Deadline deadline : deadlines) {
             for (Row row : record.listUndelayedRows()) {
-                Execution execution = Simulation.predictScript(new Script(record.getSite(), row.invocation(), true));
+                Script script = record.createScript(row.invocation().stubs());
+                Execution execution = Simulation.predictScript(script);
                 long slackMs = deadline.timeoutMs() - execution.getDurationMs(deadline.child());
                 for (Execution.Attempt attempt : execution.listAttempts()) {
                     Step step = attempt.getStep();
-                    Stub stub = Objects.requireNonNull(row.invocation().findStub(step.name()));
+                    Stub stub = Objects.requireNonNull(script.invocation().findStub(step.name()));
                     if (deadline.from() <= step.feature()
                             && step.feature() < deadline.to()
                             && slackMs >= 0

@@ -125,7 +125,9 @@ final class HandlerRecord {
     boolean explainsRows() {
         return rows.values().stream()
                 .allMatch(row -> Mismatch.findFirst(
-                                Simulation.predictScript(new Script(getSite(), row.invocation(), true)), row.trace())
+                                Simulation.predictScript(
+                                        createScript(row.invocation().stubs())),
+                                row.trace())
                         == null);
     }
 
