@@ -21,9 +21,12 @@ import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Records the {@link Baseline} of a seed and request, once for each version of the knowledge. */
 record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BaselineRecorder.class);
     private static final int MAX_START_COUNT = 3;
     /** For a failure that follows several passes. A rare one is likely to come in some run of a long sequence. */
     private static final int MAX_TRANSIENT_START_COUNT = 8;
@@ -55,7 +58,8 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
             if (slot.baseline == null) {
                 bed.checkVersion(knowledge);
                 slot.baseline = bed.withLease(
-                        LeaseKind.EXCLUSIVE, new BaselineRecorder(bed, knowledge, faultFree)::recordBaseline);
+                        bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
+                        new BaselineRecorder(bed, knowledge, faultFree)::recordBaseline);
             }
             return slot.baseline;
         }
@@ -106,6 +110,9 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         RunClassifier classifier = new RunClassifier(Set.of());
         int failureCount = 0;
         for (int startCount = 1; ; startCount++) {
+            if (!copy.isHealthy() && !lease.isExclusive()) {
+                throw new DisturbedRunException();
+            }
             Set<String> restarted = isStateless && copy.isHealthy() ? Set.of() : copy.restartSystem();
             if (copy.getRegistry().hasUntracedMessages()) {
                 bed.backgroundCommands.watchFirstCopy(copy);
@@ -141,7 +148,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                 typical.forEach(run -> bed.masks.learnMasks(typical.get(0), run));
                 addBehaviours(runs, restarted);
                 if (baseline.isUniform(true)) {
-                    last.streamCalls().forEach(call -> knowledge.fixedRoutePaths.add(call.path()));
+                    last.streamCalls().forEach(call -> knowledge.fixedRoutes.add(formatRoute(call)));
                 }
                 runs.forEach(bed.names::publishNames);
                 runs.forEach(run -> bed.failures.addSample(experiment, new Sample(0, run, null)));
@@ -195,7 +202,10 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                 bed.names.separateRacingCalls(run.entry(), run.hasStall());
                 bed.checkVersion(knowledge);
             }
-            isUniform &= run.getShape(true).equals(runs.get(0).getShape(true));
+            if (isUniform && !run.getShape(true).equals(runs.get(0).getShape(true))) {
+                isUniform = false;
+                LOGGER.debug("runs without faults differ: {}", runs.get(0).describeDifference(run));
+            }
         }
         return runs;
     }
@@ -204,7 +214,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
     private int countRequiredRuns(List<Observation> runs, boolean isUniform) {
         int[] replicaCounts = runs.stream()
                 .flatMap(Observation::streamCalls)
-                .filter(call -> !knowledge.fixedRoutePaths.contains(call.path()))
+                .filter(call -> !knowledge.fixedRoutes.contains(formatRoute(call)))
                 .mapToInt(call ->
                         bed.file.getService(call.getService()).instances().size())
                 .filter(count -> count > 1)
@@ -225,6 +235,12 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         return Math.min(
                 MAX_RUN_COUNT,
                 Math.max(REPLICATED_RUN_COUNT, Math.max(3 * replicaCounts[replicaCounts.length - 1], period + 1)));
+    }
+
+    /** Names the code that chooses the replica of {@code call}: its caller's handler, and the call. */
+    private static String formatRoute(Call call) {
+        String parentPath = call.getParentPath();
+        return parentPath.substring(parentPath.lastIndexOf('/') + 1) + "/" + call.callName();
     }
 
     /** A first request that differs from all later ones can be searched only if its service can be restarted. */

@@ -1,8 +1,6 @@
 package org.ldfi.targets.http;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.http.HttpClient;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,12 +27,10 @@ final class CopyPool implements AutoCloseable {
     /** Starts use processors and runs mostly wait, so further copies need this ratio of run time to start time. */
     private static final int MIN_RUN_TO_START_RATIO = 4;
 
-    private static final int MAX_INSTANCE_COUNT = 1000;
-    private static final double MAX_MEMORY_SHARE = 0.25;
-
     private final ServicesFile file;
     private final CallNames names;
     private final HttpClient client;
+    private final CopyBudget budget = new CopyBudget();
     private final Map<SystemCopy, Integer> usedSlotsByCopy = new LinkedHashMap<>();
     private final Deque<Thread> waitingThreads = new ArrayDeque<>();
     private final Thread shutdownHook = new Thread(this::stopCopies, "stop-services");
@@ -42,6 +38,7 @@ final class CopyPool implements AutoCloseable {
     private @Nullable InputException startFailure;
     private int copyLimit = 1;
     private int failedStartCount;
+    private int exclusiveLeaseCount;
     private @Nullable Thread soleThread;
     private boolean hasHadSoleUse;
     private boolean isReduced;
@@ -141,19 +138,13 @@ final class CopyPool implements AutoCloseable {
         }
         hasWorkingCopy = true;
         outsideResources = copy.getProcesses().findOutsideResources();
+        int affordableCount = budget.countAffordableCopies(copy, file);
         if (file.copyCount() != null) {
-            copyLimit = file.copyCount();
+            copyLimit = Math.min(file.copyCount(), affordableCount);
         } else if (outsideResources.isEmpty()
                 && directoryAtStart != null
                 && directoryAtStart.equals(DirectoryState.read(file.directory()))) {
-            OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-            double affordableCount = Math.min(
-                    MAX_MEMORY_SHARE
-                            * system.getTotalMemorySize()
-                            / (copy.getProcesses().measureMemoryBytes() + 1),
-                    (double) MAX_INSTANCE_COUNT
-                            / copy.getDeployment().instances().size());
-            copyLimit = (int) Math.max(1, Math.min(MAX_COPY_COUNT, affordableCount));
+            copyLimit = Math.min(MAX_COPY_COUNT, affordableCount);
         }
         notifyAll();
     }
@@ -231,7 +222,7 @@ final class CopyPool implements AutoCloseable {
         }
     }
 
-    /** Requests are served in order, so that shared leases do not starve an exclusive one. */
+    /** Requests are served in order, so that shared leases do not starve an exclusive one; but see {@link #findSharedCopy}. */
     private synchronized Lease reserveSlots(LeaseKind kind) throws TargetException, IOException, InterruptedException {
         waitingThreads.add(Thread.currentThread());
         try {
@@ -242,10 +233,11 @@ final class CopyPool implements AutoCloseable {
                 }
                 SystemCopy copy = Thread.currentThread().equals(soleThread == null ? waitingThreads.peek() : soleThread)
                         ? chooseCopy(kind)
-                        : null;
+                        : findSharedCopy(kind);
                 if (copy != null) {
                     int slotCount = kind != LeaseKind.SHARED || !copy.isHealthy() ? file.concurrency() : 1;
                     usedSlotsByCopy.merge(copy, slotCount, Integer::sum);
+                    exclusiveLeaseCount += slotCount == file.concurrency() ? 1 : 0;
                     return new Lease(this, copy, slotCount, slotCount == file.concurrency());
                 }
                 wait();
@@ -254,6 +246,27 @@ final class CopyPool implements AutoCloseable {
             waitingThreads.remove(Thread.currentThread());
             notifyAll();
         }
+    }
+
+    /**
+     * Returns a copy that a shared lease may join out of order. While another copy has an exclusive lease, the exclusive requests before it get
+     * their turns there.
+     */
+    private @Nullable SystemCopy findSharedCopy(LeaseKind kind) {
+        if (kind != LeaseKind.SHARED
+                || exclusiveLeaseCount == 0
+                || soleThread != null
+                || isReduced
+                || isSingleCopyForced) {
+            return null;
+        }
+        return usedSlotsByCopy.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0
+                        && entry.getValue() < file.concurrency()
+                        && entry.getKey().isHealthy())
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey)
+                .orElse(null);
     }
 
     private @Nullable SystemCopy chooseCopy(LeaseKind kind) throws IOException {
@@ -320,6 +333,7 @@ final class CopyPool implements AutoCloseable {
 
     private synchronized void releaseSlots(SystemCopy copy, int slotCount) {
         usedSlotsByCopy.computeIfPresent(copy, (key, usedCount) -> usedCount - slotCount);
+        exclusiveLeaseCount -= slotCount == file.concurrency() ? 1 : 0;
         notifyAll();
     }
 

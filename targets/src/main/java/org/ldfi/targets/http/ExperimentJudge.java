@@ -60,14 +60,17 @@ final class ExperimentJudge {
         return judgeWithCurrentKnowledge(knowledge -> judgeExperiment(experiment, knowledge, true));
     }
 
-    /** Returns the evidence of one run, on which no verdict relies. */
+    /** Returns the evidence of one run, on which no verdict relies. Without state, the baseline of any request will do. */
     Evidence exploreExperiment(Experiment experiment) throws TargetException, IOException, InterruptedException {
         return judgeWithCurrentKnowledge(knowledge -> {
-                    Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, experiment);
+                    Experiment faultFree = BaselineRecorder.removeFaults(experiment);
+                    Experiment reference =
+                            bed.file.isStateless() ? knowledge.chooseRecordedExperiment(faultFree) : faultFree;
+                    Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, reference);
                     Observation run = bed.withLease(
-                            chooseLeaseKind(baseline),
+                            bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
                             lease -> new PhaseRunner(bed, knowledge, baseline, experiment, lease).runOnce());
-                    Reach reach = getBaselineReach(experiment, knowledge, baseline);
+                    Reach reach = getBaselineReach(reference, knowledge, baseline);
                     List<CallSite> refusedCalls = experiment.faults().faults().stream()
                             .filter(fault -> run.failure() != null && isRefusal(fault))
                             .flatMap(fault -> streamRefusedCalls(fault, reach))
@@ -152,18 +155,23 @@ final class ExperimentJudge {
         int repeatCount = bed.file.repeatCount();
         // An outcome that varies shows mostly under single faults, and the slow ones get no further repeats.
         int passCount = experiment.faults().size() == 1 && repeatCount > 1 ? 2 * repeatCount : repeatCount;
-        Tally tally = bed.withLease(chooseLeaseKind(baseline), lease -> {
-            Tally current = new Tally(
-                    bed,
-                    knowledge,
-                    baseline,
-                    experiment,
-                    passCount,
-                    bed.failures.countUnexplainedFailures(experiment),
-                    bed.failures.needsRefutation(experiment));
-            new PhaseRunner(bed, knowledge, baseline, experiment, lease).runUntilDecided(current);
-            return current;
-        });
+        Tally tally = bed.withLease(
+                PhaseRunner.canShareCopy(bed.file, baseline)
+                                && experiment.faults().countCrashes() == 0
+                        ? LeaseKind.SHARED
+                        : LeaseKind.EXCLUSIVE,
+                lease -> {
+                    Tally current = new Tally(
+                            bed,
+                            knowledge,
+                            baseline,
+                            experiment,
+                            passCount,
+                            bed.failures.countUnexplainedFailures(experiment),
+                            bed.failures.needsRefutation(experiment));
+                    new PhaseRunner(bed, knowledge, baseline, experiment, lease).runUntilDecided(current);
+                    return current;
+                });
         Decision decision = Objects.requireNonNull(tally.getDecision());
         Fault unfiredFault = tally.findUnfiredFault();
         if (decision.flakiness() == null) {
@@ -174,10 +182,6 @@ final class ExperimentJudge {
             bed.interference.checkFlakySet(knowledge, baseline, experiment);
         }
         return tally;
-    }
-
-    private LeaseKind chooseLeaseKind(Baseline baseline) {
-        return PhaseRunner.canShareCopy(bed.file, baseline) ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE;
     }
 
     /** A call that no longer comes shows state in its caller, unless that caller has been restarted. */

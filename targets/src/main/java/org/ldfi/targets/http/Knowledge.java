@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -17,8 +18,8 @@ final class Knowledge {
 
     final int version;
 
-    /** The attempts that a baseline has shown to keep their replica. Other baselines need no long sequence for them. */
-    final Set<String> fixedRoutePaths = ConcurrentHashMap.newKeySet();
+    /** The calls that a baseline has shown to keep their replica. Other baselines need no long sequence for them. */
+    final Set<String> fixedRoutes = ConcurrentHashMap.newKeySet();
 
     final ReplicaRouting routing = new ReplicaRouting();
 
@@ -72,6 +73,14 @@ final class Knowledge {
 
     BaselineSlot getBaselineSlot(Experiment faultFreeExperiment) {
         return baselineSlots.computeIfAbsent(faultFreeExperiment, key -> new BaselineSlot());
+    }
+
+    /** Returns {@code faultFreeExperiment}, unless it has no baseline yet and another experiment has. */
+    Experiment chooseRecordedExperiment(Experiment faultFreeExperiment) {
+        return Stream.concat(Stream.of(faultFreeExperiment), baselineSlots.keySet().stream())
+                .filter(experiment -> getBaselineSlot(experiment).baseline != null)
+                .findFirst()
+                .orElse(faultFreeExperiment);
     }
 
     synchronized @Nullable Reach findReach(Experiment experiment) {

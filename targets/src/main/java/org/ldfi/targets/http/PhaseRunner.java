@@ -296,10 +296,7 @@ final class PhaseRunner {
     private Set<String> restartInstances(Set<String> instances, boolean restartsAll)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         boolean isWholeSystem = restartsAll || !lease.copy().isHealthy();
-        if (!isWholeSystem && instances.isEmpty()) {
-            return Set.of();
-        }
-        if (!lease.isExclusive()) {
+        if ((isWholeSystem || !instances.isEmpty()) && !lease.isExclusive()) {
             throw new DisturbedRunException();
         }
         Set<String> restarted =

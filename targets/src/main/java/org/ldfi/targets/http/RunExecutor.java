@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
@@ -104,8 +105,11 @@ final class RunExecutor {
     Observation executeRun(Lease lease, Experiment experiment, boolean isExploratory)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         SystemCopy copy = lease.copy();
+        // In a shared run a crashed instance resets the run's requests, which is close enough for an exploratory one.
         if (!copy.isHealthy()
-                || (!lease.isExclusive() && copy.getRegistry().requiresExclusiveRun(experiment.faults()))) {
+                || (!lease.isExclusive()
+                        && copy.getRegistry()
+                                .requiresExclusiveRun(isExploratory ? FaultSet.EMPTY : experiment.faults()))) {
             throw new DisturbedRunException();
         }
         boolean isFirstRequest = copy.beginRun();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
@@ -31,6 +32,7 @@ final class SystemCopy implements AutoCloseable {
     private final Deployment deployment;
     private final SystemProcesses processes;
     private final Map<String, ProcessLifetime> lifetimesByInstance = new ConcurrentHashMap<>();
+    private final AtomicBoolean hasStarted = new AtomicBoolean();
     private DirectoryState scratchAtStart = new DirectoryState(Map.of());
     private boolean hasProxies;
     private boolean needsPrepare;
@@ -124,6 +126,11 @@ final class SystemCopy implements AutoCloseable {
 
     boolean isHealthy() {
         return isHealthy;
+    }
+
+    /** Returns whether any instance has started since the last poll. */
+    boolean pollStart() {
+        return hasStarted.getAndSet(false);
     }
 
     /** Records the start of a run, and returns whether it is the first since the whole system started. */
@@ -223,6 +230,7 @@ final class SystemCopy implements AutoCloseable {
             times.addStart(System.nanoTime() - startNanos);
             idleWatch.endActivity();
         }
+        hasStarted.set(true);
         isHealthy = true;
     }
 

@@ -199,10 +199,10 @@ final class TestBed implements AutoCloseable {
         }
     }
 
-    /** Sends the requests that the services file counts as part of the start. */
+    /** Sends the requests that the services file counts as part of the start, unless the copy has had them. */
     void warmUp(Lease lease, Experiment faultFreeExperiment)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        for (int count = 0; count < file.warmUpCount(); count++) {
+        for (int count = lease.copy().pollStart() ? file.warmUpCount() : 0; count > 0; count--) {
             executeRun(lease, faultFreeExperiment);
         }
     }

@@ -23,6 +23,9 @@ public final class ServicesFileWriter {
     /** A file with a {@code start} command gets one copy by default. These copies share nothing. */
     private static final int COPY_COUNT = 8;
 
+    /** A run mostly waits for ticks, and the served mesh keeps the counters of each run apart. */
+    private static final int CONCURRENCY = 8;
+
     private static final long MAX_TIME_MS = Duration.ofHours(1).toMillis();
     private static final long MIN_REQUEST_TIMEOUT_MS = 30_000;
     /** The ticks that a run's end waits for beyond the longest pause that the mesh configures. */
@@ -64,6 +67,7 @@ public final class ServicesFileWriter {
         root.put("stateless", true);
         root.put("warm_up_requests", 1);
         root.put("copies", COPY_COUNT);
+        root.put("concurrency", CONCURRENCY);
         root.put("repeats", 1);
         root.put("late_window_ms", 0);
         root.put("settle_ms", scaleTime(maxPauseMs + 2L * mesh.networkLatencyMs() + SETTLE_MARGIN_TICKS));

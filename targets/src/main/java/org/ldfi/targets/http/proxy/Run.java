@@ -139,6 +139,10 @@ public final class Run {
             return Decision.REJECT;
         }
 
+        // The kernel refuses such a call in an exclusive run, so it takes no number in a shared one either.
+        if (!plan.isExclusive() && (plan.isCrashed(instance) || crashedInstances.contains(instance))) {
+            return Decision.REJECT;
+        }
         return Decision.of(beginAttempt(parent.orElse(null), callName, instance, head));
     }
 

@@ -10,7 +10,7 @@ import org.ldfi.model.FaultSet;
  * What the proxies do in one run.
  *
  * @param isExclusive whether the run has the system to itself. Only then does a crashed instance refuse connections.
- *     In a shared run it resets the requests that carry the run's trace id, which makes them visible as attempts
+ *     In a shared run it resets the requests that carry the run's trace id
  */
 public record RunPlan(FaultSet faults, boolean isExclusive) {
 

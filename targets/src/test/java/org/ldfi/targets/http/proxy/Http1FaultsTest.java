@@ -165,14 +165,12 @@ class Http1FaultsTest {
     }
 
     @Test
-    void crashInASharedRunResetsOnlyItsOwnRequests() throws Exception {
+    void crashInASharedRunResetsItsRequestsAndNumbersNone() throws Exception {
         fixture.beginRun(new RunPlan(FaultSet.parse(List.of("crash:store.0")), false));
         writeText(caller, fixture.formatCall("/a"));
         assertThatThrownBy(() -> caller.getInputStream().read()).isInstanceOf(SocketException.class);
         connectAgain();
-        RunRecord record = fixture.endRun();
-        assertThat(describeCalls(record.getCalls())).containsExactly("store.a@1=unavailable/null");
-        assertThat(record.getFiredFaults().getIds()).containsExactly("crash:store.0");
+        assertThat(fixture.endRun().getCalls()).isEmpty();
     }
 
     @Test

@@ -1,0 +1,45 @@
+package org.ldfi.targets.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** Says how many copies of the system fit into this machine's memory and this process's file descriptors. */
+final class CopyBudget {
+    /** The rest is for ldfi itself, for other programs, and for the growth of the services. */
+    private static final double MAX_MEMORY_SHARE = 0.25;
+
+    /** Bounds the processes of a system whose file does not set the number of copies. */
+    private static final int MAX_INSTANCE_COUNT = 1000;
+
+    /** The rest is for the campaign's own files, and for a run with more connections than estimated. */
+    private static final double MAX_DESCRIPTOR_SHARE = 0.9;
+
+    /** An instance's two ports are reserved, and its proxy listens. */
+    private static final int DESCRIPTORS_PER_INSTANCE = 3;
+
+    /** Retries and fallbacks add to the connections that the runs without faults have left open. */
+    private static final double CONNECTION_GROWTH = 1.5;
+
+    private final UnixOperatingSystemMXBean system =
+            (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private final long initialDescriptorCount = system.getOpenFileDescriptorCount();
+
+    /** {@code firstCopy} is the only one so far, and has served requests without faults. The result is at least 1. */
+    int countAffordableCopies(SystemCopy firstCopy, ServicesFile file) {
+        int instanceCount = firstCopy.getDeployment().instances().size();
+        long fixedCount = (long) DESCRIPTORS_PER_INSTANCE * instanceCount;
+        long connectionCount =
+                Math.max(instanceCount, system.getOpenFileDescriptorCount() - initialDescriptorCount - fixedCount);
+        // Concurrent runs share their pools, and need them at different times.
+        double descriptorCount = fixedCount + connectionCount * CONNECTION_GROWTH * Math.cbrt(file.concurrency());
+        double count =
+                (MAX_DESCRIPTOR_SHARE * system.getMaxFileDescriptorCount() - initialDescriptorCount) / descriptorCount;
+        count = Math.min(
+                count,
+                MAX_MEMORY_SHARE
+                        * system.getTotalMemorySize()
+                        / (firstCopy.getProcesses().measureMemoryBytes() + 1));
+        return (int) Math.max(
+                1, file.copyCount() == null ? Math.min(count, (double) MAX_INSTANCE_COUNT / instanceCount) : count);
+    }
+}
