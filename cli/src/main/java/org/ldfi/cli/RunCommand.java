@@ -64,6 +64,9 @@ final class RunCommand extends Subcommand {
         try (TargetFactory factory = submissionOptions.createLocalFactory(spec)) {
             int workerCount = submissionOptions.getWorkerCount(factory);
             ProvisionalCampaign provisional = new ProvisionalCampaign(factory, getErr());
+            if (spec instanceof TargetSpec.HttpServices) {
+                getErr().println("Starting the services, and sending several requests without faults.");
+            }
             SubmissionOptions.Submission submission = submissionOptions.createSubmission(
                     spec, factory, workerCount, reportOptions::readWarmStart, getErr());
             CampaignDefinition definition = submission.definition();

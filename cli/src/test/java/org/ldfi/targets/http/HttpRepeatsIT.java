@@ -167,4 +167,25 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         assertThat(evidence.reason()).isEqualTo("no response within 2000 ms");
         assertThat(judgeEvidence(runExperiment(factory))).isEqualTo(Outcome.PASS);
     }
+
+    @Test
+    void anExploratoryRunIsNotRepeatedAndNeedsNoFaultToFire() throws Exception {
+        AtomicInteger failureCount = new AtomicInteger();
+        services.addService("entry", "", call -> {
+            int status = services.forwardCall(call, "a/x");
+            failureCount.addAndGet(status == 200 ? 0 : 1);
+            return status == 200 ? services.forwardCall(call, "a/y") : 200;
+        });
+        services.addService("a", "", call -> 200);
+        Evidence evidence = services.createFactory("path: /", "late_window_ms: 3600000")
+                .openTarget()
+                .runExploratory(createExperiment("error:a.post.x@1", "error:a.post.y@1"));
+        assertThat(evidence.passed()).isTrue();
+        assertThat(evidence.notes().flakiness()).isNull();
+        assertThat(failureCount).hasValue(1);
+        assertThat(evidence.notes().exchanges())
+                .map(exchange ->
+                        String.join(" ", exchange.caller(), exchange.method(), exchange.target(), exchange.result()))
+                .containsExactly(" POST / 200", "entry POST /x 503");
+    }
 }

@@ -11,10 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,26 +22,12 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
-import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StopReason;
 
 /** Whole campaigns on the processes of {@code systems.py}. They mostly wait for timeouts, so they run side by side. */
 @Execution(ExecutionMode.CONCURRENT)
-class RealServicesIT {
-    private static final Path PROGRAM =
-            Path.of("cli/src/test/resources/org/ldfi/targets/http/systems.py").toAbsolutePath();
-    private static final String WRITTEN_AT_MOST_ONCE =
-            "expect: {command: 'test $(cat $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID 2>/dev/null | wc -l) -le 1'}";
-
-    /** Only a dropped message needs a short timeout, which a busy machine can also reach without a fault. */
-    private static final String SHORT_TIMEOUT = "TIMEOUT_SECONDS=0.5";
-
-    private static final String LONG_TIMEOUT = "TIMEOUT_SECONDS=20";
-
-    @TempDir
-    Path directory;
-
+class RealServicesIT extends CampaignTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             breaker          | leaf   | 1 | crash,drop-request  | drop-request:store.get.item@1
@@ -389,34 +373,5 @@ class RealServicesIT {
                         "with no fault injected", "status 200", "correct the services", "front.0 | ", "GET /page");
         runLdfi("run", "--services", file, "--output", directory.resolve("out"))
                 .assertRefused("with no fault injected");
-    }
-
-    private CommandResult runCampaign(String outputName, String services, String... options) throws IOException {
-        boolean hasDrops = Stream.of(options).anyMatch(option -> option.contains("drop-"));
-        Stream<Object> arguments = Stream.of(
-                "run",
-                "--services",
-                writeServices(hasDrops ? services.replace(LONG_TIMEOUT, SHORT_TIMEOUT) : services),
-                "--max-faults=1",
-                "--workers=2",
-                "--output",
-                directory.resolve(outputName));
-        return runLdfi(Stream.concat(arguments, Stream.of(options)).toArray());
-    }
-
-    private Path writeServices(String services) throws IOException {
-        return Files.writeString(
-                Files.createDirectories(directory.resolve("system")).resolve("services.yaml"),
-                "version: 1\nlate_window_ms: 2000\nrequest: {service: front, path: '/page?id=${run_id}'}\nservices:\n"
-                        + services);
-    }
-
-    private String formatService(String name, String arguments, int replicaCount) {
-        return "  %s: {start: 'START_LOG=%s/starts.log COUNT_FILE=%2$s/count %s exec python3 -S %s %s', replicas: %d}\n"
-                .formatted(name, directory, LONG_TIMEOUT, PROGRAM, arguments, replicaCount);
-    }
-
-    private CampaignResult readResult(String outputName) {
-        return CampaignDirectory.open(directory.resolve(outputName)).readResult();
     }
 }

@@ -238,6 +238,51 @@ def serve_shared_cache(request: Request) -> int:
     return 200
 
 
+def serve_rare_failure(request: Request) -> int:
+    """Fails in the ninth and the twelfth run in which its call fails, and in every tenth run after them."""
+    with suppress(OSError):
+        return call(STORE_URLS[0] + "/item", request.context)
+    with Path(os.environ["COUNT_FILE"]).open("a") as file:
+        file.write("x")
+        return 500 if file.tell() >= 9 and file.tell() % 10 in (9, 2) and not IS_FIXED else 200
+
+
+def serve_write(request: Request) -> int:
+    return call(f"{STORE_URLS[0]}/write?id={request.query}", request.context)
+
+
+def serve_leaking_pool(request: Request) -> int:
+    """Loses a connection whenever its call fails. The count goes on through restarts."""
+    with suppress(OSError):
+        return call(STORE_URLS[0] + "/item", request.context)
+    with Path(os.environ["COUNT_FILE"]).open("a") as file:
+        file.write("x")
+        Path(os.environ["LDFI_SCRATCH_DIRECTORY"], request.query).write_text(str(file.tell()))
+    return 200
+
+
+def serve_redis_resend(request: Request) -> int:
+    """Sends an INCR that got no reply again as soon as it can reconnect, as some clients do."""
+
+    def resend() -> None:
+        while not increment_key(request.query):
+            time.sleep(0.05)
+
+    if not increment_key(request.query) and not IS_FIXED:
+        threading.Thread(target=resend, daemon=True).start()
+    return 200
+
+
+def serve_redis_write(request: Request) -> int:
+    return 200 if increment_key("visits") else 500
+
+
+def send_background_commands() -> None:
+    while True:
+        increment_key("visits")
+        time.sleep(0.1)
+
+
 class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
@@ -257,6 +302,8 @@ class Handler(BaseHTTPRequestHandler):
 
 with open(os.environ["START_LOG"], "a") as start_log:
     start_log.write(os.environ["LDFI_INSTANCE"] + "\n")
+if "--background" in sys.argv:
+    threading.Thread(target=send_background_commands, daemon=True).start()
 if sys.argv[1] == "shared_file":
     Path(os.environ["COUNT_FILE"]).write_text(os.environ["PORT"])
 if sys.argv[1] == "shared_cache":

@@ -11,10 +11,6 @@ final class Observations {
     private Observations() {}
 
     static Observation createRun(boolean passes, FaultSet firedFaults, String... callNames) {
-        return createRun(passes, false, firedFaults, callNames);
-    }
-
-    static Observation createRun(boolean passes, boolean hasStall, FaultSet firedFaults, String... callNames) {
         List<Call> calls = Stream.of(callNames)
                 .map(name -> new Call(
                         name + "@1", name, "store.0", "front.0", "200", "200", 0, 0, 0, "/ ", "", 0, List.of()))
@@ -26,7 +22,7 @@ final class Observations {
                 firedFaults,
                 firedFaults,
                 null,
-                hasStall,
+                false,
                 List.of(),
                 Map.of(),
                 0);
