@@ -118,7 +118,8 @@ final class JobPlanner {
         boolean isTooWide =
                 answer.getHasWidenedGuards() && question instanceof Question.Gather && question.size() > nextSize;
         gathersBySize |= isTooWide;
-        if (answer.getIsAbandoned() || (isTooWide && prefersPortfolio)) {
+        // The bounds cannot tell which of a widened join's guards real faults reach.
+        if (answer.getIsAbandoned() || (isTooWide && Double.isFinite(answer.getPerturbationWork()))) {
             maxListedSize = options.maxFaults();
         }
         return isTooWide || answer.getIsAbandoned();

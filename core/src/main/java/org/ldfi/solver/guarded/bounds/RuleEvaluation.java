@@ -4,10 +4,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Action;
@@ -204,30 +202,19 @@ final class RuleEvaluation {
             }
         }
         Bound[] bounds = joined.toArray();
-        return bounds.length > MAX_CORRELATED_GUARDS ? widenGuards(bounds) : bounds;
+        boolean isWidened = Arrays.stream(stage).anyMatch(bound -> bound.tag == ANY_GUARD);
+        return isWidened || bounds.length > MAX_CORRELATED_GUARDS ? widenGuards(bounds) : bounds;
     }
 
-    /** Keeps the guards in which each fault acts once, and of the others those with the smallest witnesses. */
+    /** Keeps only the guards in which each fault acts once. */
     private Bound[] widenGuards(Bound[] stage) {
-        Set<Long> keptTags = new HashSet<>();
-        List<Bound> correlated = Arrays.stream(stage)
-                .filter(bound -> !bound.isUndetermined() && bound.witnessSize + bound.assumedCount > bound.getCost())
-                .sorted(Comparator.comparingInt(bound -> bound.witnessSize + bound.assumedCount))
-                .toList();
-        boolean isWidened = false;
-        for (Bound bound : correlated) {
-            if (keptTags.size() < MAX_CORRELATED_GUARDS) {
-                keptTags.add(bound.tag);
-            } else if (!keptTags.contains(bound.tag)) {
-                bound.tag = ANY_GUARD;
-                isWidened = true;
-            }
-        }
-        if (!isWidened) {
-            return stage;
-        }
         BoundSet widened = new BoundSet(budget);
-        Arrays.stream(stage).forEach(widened::add);
+        for (Bound bound : stage) {
+            if (!bound.isUndetermined() && bound.witnessSize + bound.assumedCount > bound.getCost()) {
+                bound.tag = ANY_GUARD;
+            }
+            widened.add(bound);
+        }
         return widened.toArray();
     }
 
