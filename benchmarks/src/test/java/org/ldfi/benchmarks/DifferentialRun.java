@@ -65,12 +65,16 @@ public final class DifferentialRun implements Callable<Integer> {
         EXTENDED,
         COUNTERS,
         WRITES,
+        MANY_CLASSES,
+        MANY_SETS,
         MID_RUN_CRASHES;
 
         DifferentialCase generateCase(long seed) {
             return switch (this) {
                 case DEFAULT -> DifferentialCase.generateCase(seed);
                 case EXTENDED -> DifferentialCase.generateExtendedCase(seed);
+                case MANY_CLASSES -> DifferentialCase.generateManyClassCase(seed);
+                case MANY_SETS -> DifferentialCase.generateManySetCase(seed);
                 case WRITES -> DifferentialCase.generateWriteCase(seed);
                 case COUNTERS -> DifferentialCase.generateCounterCase(seed);
                 case MID_RUN_CRASHES -> DifferentialCase.generateMidRunCrashCase(seed);

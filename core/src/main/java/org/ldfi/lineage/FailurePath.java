@@ -32,6 +32,11 @@ public record FailurePath(List<TraceNode> nodes, Cause cause) {
     /** Separates how a call to a real service failed from what that did to the request. */
     public static final String EFFECT_SEPARATOR = "; then ";
 
+    /** Returns whether the tracer takes a span's {@code result} as a failure. */
+    public static boolean isFailure(String result) {
+        return FailureTracer.isFailure(result);
+    }
+
     /** Follows the result of a failing {@code root}. */
     public static FailurePath traceFailure(TraceNode root) {
         return new FailureTracer(root).tracePath();

@@ -259,7 +259,7 @@ final class FailureTracer {
     }
 
     /** Every result is a failure, except the mesh format's successes and HTTP status codes below 400. */
-    private static boolean isFailure(String result) {
+    static boolean isFailure(String result) {
         boolean isSuccessStatus = result.length() == 3
                 && result.charAt(0) >= '1'
                 && result.charAt(0) <= '3'

@@ -75,6 +75,33 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         return generateCase(seed, random, WriteMeshGenerator.generateMesh(random), 3, FaultKind.DEFAULTS);
     }
 
+    /** A case with up to 128 request classes, whose runs differ in their calls and durations. */
+    public static DifferentialCase generateManyClassCase(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        // The oracle runs each set for each request, so a case has three faults, or more than one word of classes.
+        int attributeCount = pickValue(random, List.of(4, 4, 5, 5, 5, 5, 6, 7));
+        int maxFaults = attributeCount == 4 ? 3 : 2;
+        Mesh mesh = LayeredMeshGenerator.generateMesh(
+                random, new LayeredMeshGenerator.Shape(4, attributeCount == 5 ? 10 : 6, attributeCount, 50, 60));
+        return generateLayeredCase(seed, random, mesh, maxFaults);
+    }
+
+    /** A case in which nested retries and short timeouts make the failing sets products of lists. */
+    public static DifferentialCase generateManySetCase(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Mesh mesh = LayeredMeshGenerator.generateMesh(random, new LayeredMeshGenerator.Shape(6, 10, 1, 15, 85));
+        return generateLayeredCase(seed, random, mesh, 3);
+    }
+
+    private static DifferentialCase generateLayeredCase(long seed, SplittableRandom random, Mesh mesh, int maxFaults) {
+        List<FaultKind> kinds = random.nextInt(8) == 0
+                ? FaultKind.EMULATED.stream().filter(kind -> !kind.isMidRunCrash()).toList()
+                : FaultKind.DEFAULTS;
+        return generateCase(seed, random, mesh, maxFaults, kinds)
+                .withOpacity(Opacity.TRANSPARENT)
+                .withMode(SearchOptions.Mode.GUARDED);
+    }
+
     /** A case in which instances that serve many calls can crash in mid-run. */
     public static DifferentialCase generateMidRunCrashCase(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
@@ -141,6 +168,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         answers.assertEqualSets(search);
         SearchAssertions.assertFindingsReplay(search, target);
         SearchAssertions.assertCausesMatchRuns(search, target);
+        SearchAssertions.assertAffectedRequestsMatchSets(search);
         if (seed % 4 == 0) {
             SearchAssertions.assertReplicaAgrees(search, campaign.getAppliedResults());
         }

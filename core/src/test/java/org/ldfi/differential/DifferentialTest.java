@@ -41,6 +41,16 @@ class DifferentialTest {
         checkTransparentCases(DifferentialCase::generateWriteCase);
     }
 
+    @Test
+    void searchEqualsTheOracleWithManyRequestClasses() {
+        checkTransparentCases(DifferentialCase::generateManyClassCase);
+    }
+
+    @Test
+    void searchEqualsTheOracleWithManyFailingSets() {
+        checkTransparentCases(DifferentialCase::generateManySetCase);
+    }
+
     private static void checkTransparentCases(LongFunction<DifferentialCase> generator) {
         List<DifferentialCase.Summary> summaries = LongStream.range(0, CASE_COUNT / 25)
                 .parallel()

@@ -2,7 +2,9 @@ package org.ldfi.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
 import org.ldfi.lineage.EvidenceChecker;
@@ -40,13 +42,10 @@ public final class SearchAssertions {
         }
     }
 
-    /** Each listed set, predicted or not, fails with the cause of its finding for the last of its requests. */
+    /** Each listed set, predicted or not, fails with the cause of its finding for each of its requests. */
     public static void assertCausesMatchRuns(Search search, Target target) {
-        search.streamFailingSets().forEach(set -> {
-            Experiment experiment = new Experiment(
-                    set.seed(),
-                    search.getOptions().requests().get(set.requests().length() - 1),
-                    set.faults());
+        search.streamFailingSets().forEach(set -> set.requests().stream().forEach(requestIndex -> {
+            Experiment experiment = new Experiment(set.seed(), search.getOptions().requests().get(requestIndex), set.faults());
             Judgement judgement = judgeExperiment(target, experiment);
             if (judgement.cause() == null
                     || !Finding.computeId(judgement.cause()).equals(set.findingId())) {
@@ -56,7 +55,17 @@ public final class SearchAssertions {
                                 .map(Finding::cause)
                                 .toList());
             }
-        });
+        }));
+    }
+
+    /** Each finding affects exactly the requests of its listed sets. */
+    public static void assertAffectedRequestsMatchSets(Search search) {
+        Map<String, BitSet> requestsByFinding = new HashMap<>();
+        search.streamFailingSets()
+                .forEach(set -> requestsByFinding.computeIfAbsent(set.findingId(), absent -> new BitSet()).or(set.requests()));
+        assertThat(search.getFindings().stream().collect(Collectors.toMap(Finding::id, Finding::affectedRequests)))
+                .as("affected requests")
+                .isEqualTo(requestsByFinding);
     }
 
     /** No counted experiment within the complete size contradicts the listed sets, whatever the target promised. */

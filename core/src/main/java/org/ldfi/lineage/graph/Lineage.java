@@ -73,6 +73,9 @@ public final class Lineage {
     }
 
     public void mergeDelta(LineageDelta delta) {
+        if (delta.hasFailingSets()) {
+            return;
+        }
         partition.addTests(delta.getAttributesTraced(), delta.getAttributeTestsList());
         for (Fragment fragment : delta.getFragmentsList()) {
             graphs.computeIfAbsent(fragment.getGraphKey(), key -> new LineageGraph(faultKinds))

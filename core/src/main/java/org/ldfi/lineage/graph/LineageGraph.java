@@ -155,11 +155,11 @@ public final class LineageGraph {
         return actions.containsKey(key);
     }
 
-    int findVariable(Fault fault) {
+    public int findVariable(Fault fault) {
         return variables.findId(fault);
     }
 
-    Interner<String> getRpcNames() {
+    public Interner<String> getRpcNames() {
         return rpcNames;
     }
 

@@ -78,6 +78,11 @@ public final class Rule {
         return Bits.get(variables, variable);
     }
 
+    /** Returns the bit set of those variables. Callers do not change it. */
+    public long[] getVariables() {
+        return variables;
+    }
+
     public boolean isOpaque() {
         return initialState != null && initialState.action instanceof Action.SelectByContext;
     }

@@ -35,9 +35,14 @@ final class FailureGoal implements Goal {
     static void enumerateSets(Workspace workspace, Job job, AnswerBuilder answer) {
         FailureGoal goal = new FailureGoal(workspace, job.getSize());
         answer.message.addAllSubproblems(BranchAndBound.search(workspace, goal, job, workspace.getAllClasses()));
-        goal.addDerivedSets(answer);
+        goal.addSets(job, answer);
+    }
+
+    /** Adds the accepted sets to {@code answer}. The first job of a search also adds those that gave incomplete evidence. */
+    void addSets(Job job, AnswerBuilder answer) {
+        addDerivedSets(answer);
         if (!job.hasSubproblem()) {
-            workspace.incompleteRuns.getRuns().forEach((key, runs) -> goal.addIncompleteRuns(key, runs, answer));
+            workspace.incompleteRuns.getRuns().forEach((key, runs) -> addIncompleteRuns(key, runs, answer));
         }
     }
 

@@ -12,7 +12,11 @@ import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
+import com.google.protobuf.ByteString;
+import org.ldfi.lineage.graph.proto.LineageDelta;
+import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.DiagramCodec;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.guarded.proto.IncompleteSet;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 
@@ -23,6 +27,9 @@ final class FailureReporter {
 
     private boolean hasReports;
 
+    /** The derived sets of the sizes below the largest. Each worker knows those that gave incomplete evidence. */
+    private DiagramBuilder smallerSets = new DiagramBuilder();
+
     FailureReporter(SearchOptions options, StrategyContext context) {
         this.options = options;
         this.context = context;
@@ -32,7 +39,11 @@ final class FailureReporter {
         for (JobAnswer answer : batch.drainAnswers()) {
             hasReports = true;
             if (answer.hasFailingSets()) {
-                context.reportFailingSets(DiagramCodec.decodeDiagram(answer.getFailingSets()), round);
+                FailingSetDiagram sets = DiagramCodec.decodeDiagram(answer.getFailingSets());
+                context.reportFailingSets(sets, round);
+                if (batch.getSize() < options.maxFaults()) {
+                    smallerSets.addDiagram(sets);
+                }
             }
             List<Fault> faults =
                     answer.getFaultIdsList().stream().map(Fault::parse).toList();
@@ -42,12 +53,21 @@ final class FailureReporter {
         }
     }
 
+    /** Tells the workers the reported sets, whose supersets the enumeration of the next size leaves out. */
+    void publishSmallerSets(int completeSize) {
+        if (completeSize < options.maxFaults()) {
+            ByteString sets = DiagramCodec.encodeDiagram(smallerSets.build()).toByteString();
+            context.publishDelta(LineageDelta.newBuilder().setFailingSets(sets).build().toByteString());
+        }
+    }
+
     boolean hasReports() {
         return hasReports;
     }
 
     void forgetReports() {
         hasReports = false;
+        smallerSets = new DiagramBuilder();
     }
 
     static FaultSet decodeFaults(List<Fault> faults, List<Integer> indexes) {

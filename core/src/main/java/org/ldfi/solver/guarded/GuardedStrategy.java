@@ -286,7 +286,7 @@ public final class GuardedStrategy implements Strategy {
         if (determinedSize >= size) {
             repeatShortAudit(size);
             askForAudits(size);
-            askQuestion(new Question.Enumerate(size, true, listingsBySize.get(size)), false);
+            askQuestion(new Question.Enumerate(size, true, true, listingsBySize.get(size)), false);
         } else if (size < gatheredSize && !planner.shouldList(size) && (size == 0 || !expectsProbes)) {
             askQuestion(new Question.Prove(size), false);
         }
@@ -336,7 +336,7 @@ public final class GuardedStrategy implements Strategy {
             markDetermined(question.size());
         } else if (question instanceof Question.Prove && !open.isOptional()) {
             // A derived failure whose subsets pass is minimal whatever else is open, so it need not wait.
-            askQuestion(new Question.Enumerate(question.size(), false, null), false);
+            askQuestion(new Question.Enumerate(question.size(), question.size() == enumeratedSize + 1, false, null), false);
         }
     }
 
@@ -406,6 +406,7 @@ public final class GuardedStrategy implements Strategy {
         if (question.isFinal()) {
             enumeratedSize = question.size();
             listingsBySize.remove(enumeratedSize);
+            reporter.publishSmallerSets(enumeratedSize);
             completeNextSize();
         }
     }
@@ -418,11 +419,11 @@ public final class GuardedStrategy implements Strategy {
     private void useIdleWorkers() {
         if (planner.isRoundExpensive() && expectsProbes && enumeratedSize >= 0) {
             // No proof of the next size has been opened, so nothing else lists its failing sets in this round.
-            askQuestion(new Question.Enumerate(enumeratedSize + 1, false, null), true);
+            askQuestion(new Question.Enumerate(enumeratedSize + 1, true, false, null), true);
         }
         if (planner.isNearEnd(gatheredSize, requiredCount)) {
             for (int size = enumeratedSize + 2; size <= gatheredSize; size++) {
-                askQuestion(new Question.Enumerate(size, false, null), true);
+                askQuestion(new Question.Enumerate(size, false, false, null), true);
             }
             if (planner.shouldPack() && requiredCount == 0) {
                 askQuestion(new Question.Prove(gatheredSize), true);

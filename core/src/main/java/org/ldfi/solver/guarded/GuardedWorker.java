@@ -19,6 +19,9 @@ import org.ldfi.model.Request;
 import org.ldfi.model.TraceNode;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.diagram.DiagramCodec;
+import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.proto.DiagramMessage;
 import org.ldfi.solver.StrategyWorker;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
@@ -32,6 +35,9 @@ public final class GuardedWorker implements StrategyWorker {
 
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private int version;
+
+    /** The minimal failing sets of the complete sizes. */
+    private volatile FailingSetDiagram smallerSets = FailingSetDiagram.NO_SETS;
 
     public GuardedWorker(SearchOptions options) {
 
@@ -53,6 +59,10 @@ public final class GuardedWorker implements StrategyWorker {
         LineageDelta delta = SolverCodec.parseMessage(LineageDelta.parser(), bytes);
         if (delta.hasProbe()) {
             plansByProbeId.put(delta.getProbe().getProbeId(), delta.getProbe().toByteString());
+            return;
+        }
+        if (delta.hasFailingSets()) {
+            smallerSets = DiagramCodec.decodeDiagram(SolverCodec.parseMessage(DiagramMessage.parser(), delta.getFailingSets()));
             return;
         }
         lock.writeLock().lock();
@@ -95,7 +105,7 @@ public final class GuardedWorker implements StrategyWorker {
         Job job = SolverCodec.parseMessage(Job.parser(), bytes);
         return readLineage(() -> {
             JobAnswer answer = job.getLineageVersion() == version
-                    ? new JobSolver(job).solveDomains(lineage.listDomains(), workspaces)
+                    ? new JobSolver(job, smallerSets).solveDomains(lineage.listDomains(), workspaces)
                     : JobAnswer.newBuilder().setOutdated(true).build();
             return answer.toByteString();
         });

@@ -271,14 +271,10 @@ final class JobPlanner {
     private JobBatch openEnumeration(Question.Enumerate question, Job.Builder template) {
         int partCount =
                 question.listing() == null ? 1 : question.listing().addRechecks(template, options.workerCount());
+        template.setKnowsSmallerSets(question.isNextSize() && question.size() > 0 && question.listing() == null);
         JobBatch batch = new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
         if (favorsEnumeration) {
             batch.setEnumerationFavored();
-        }
-        // Without probes, the bounds have been tried on the hypotheses, and no listing means that they were quick.
-        if (prefersPortfolio && (shouldProbe() || shouldList(0)) && question.size() > 0 && question.listing() == null) {
-            // The first job of the bounds can take many seconds, in which the other workers would be idle.
-            batch.startEnumeration();
         }
         return batch;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.Lineage;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
@@ -21,10 +22,12 @@ final class JobSolver {
     private static final double SETS_PER_ANALYSIS = 16;
 
     private final Job job;
+    private final FailingSetDiagram smallerSets;
     private final AnswerBuilder answer = new AnswerBuilder();
     private final SplittableRandom random;
 
-    JobSolver(Job job) {
+    JobSolver(Job job, FailingSetDiagram smallerSets) {
+        this.smallerSets = smallerSets;
         this.job = job;
         random = new SplittableRandom(job.getRandomSeed());
     }
@@ -61,7 +64,13 @@ final class JobSolver {
                 int count = (job.getSampleCount() + workspace.domain.index()) / domainCount;
                 AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
             }
-            case ENUMERATE -> FailureGoal.enumerateSets(workspace, job, answer);
+            case ENUMERATE -> {
+                if (job.getSubproblem().getFamiliesCount() > 0 || FamilySolver.canSolve(workspace, job)) {
+                    FamilySolver.enumerateSets(workspace, job, smallerSets, answer);
+                } else {
+                    FailureGoal.enumerateSets(workspace, job, answer);
+                }
+            }
             case GATHER, PROVE -> searchHypotheses(workspace);
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("the job has the unknown kind " + job.getKindValue());

@@ -19,6 +19,7 @@ import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.guarded.proto.FamilyMessage;
 import org.ldfi.solver.guarded.proto.Subproblem;
 
 /** Converts the decisions of a search node to and from a {@link Subproblem}. An instance encodes one node. */
@@ -136,6 +137,9 @@ final class SubproblemCodec {
 
     /** Divides the branches of {@code subproblem} among at most {@code maxCount} subproblems. */
     static List<Subproblem> splitBranches(Subproblem subproblem, int maxCount) {
+        if (subproblem.getFamiliesCount() > 0) {
+            return dealFamilies(subproblem, Math.max(1, Math.min(maxCount, subproblem.getFamiliesCount())));
+        }
         List<Integer> branches = subproblem.getBranchesList();
         int count = Math.max(1, Math.min(maxCount, branches.size()));
         return IntStream.range(0, count)
@@ -173,5 +177,20 @@ final class SubproblemCodec {
                 .mapToInt(fault -> fault >= 0
                         ? fault
                         : sites.get(~fault / Site.FAULT_COUNT).getFault(SiteTree.getKindIndex(fault))));
+    }
+
+    /** The families are a stack, in which each is about as large as all later ones together. So they are dealt in turn. */
+    private static List<Subproblem> dealFamilies(Subproblem subproblem, int partCount) {
+        List<FamilyMessage> families = subproblem.getFamiliesList();
+        double factor = subproblem.getShare()
+                / FamilySolver.createSubproblem(0, families).getShare();
+        return IntStream.range(0, partCount)
+                .mapToObj(part -> FamilySolver.createSubproblem(
+                        subproblem.getDomainIndex(),
+                        IntStream.iterate(part, index -> index < families.size(), index -> index + partCount)
+                                .mapToObj(families::get)
+                                .toList()))
+                .map(part -> part.toBuilder().setShare(factor * part.getShare()).build())
+                .toList();
     }
 }

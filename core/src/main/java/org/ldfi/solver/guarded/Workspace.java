@@ -27,6 +27,8 @@ import org.ldfi.solver.guarded.bounds.Choices;
 import org.ldfi.solver.guarded.bounds.ConditionAnalysis;
 import org.ldfi.solver.guarded.bounds.TestConditions;
 import org.ldfi.solver.guarded.bounds.TestResult;
+import org.ldfi.solver.guarded.family.FamilySearch;
+import org.ldfi.solver.guarded.family.GraphIndex;
 import org.ldfi.solver.guarded.proto.Job;
 
 /** What one job needs to evaluate fault sets in one domain. Request classes are named by their index in the domain. */
@@ -61,6 +63,7 @@ final class Workspace {
     private final Deriver predictor;
 
     private final List<long[]> attributesByClass = new ArrayList<>();
+    private @Nullable FamilySearch familySearch;
 
     Workspace(
             SearchOptions options,
@@ -117,6 +120,14 @@ final class Workspace {
                 });
             }
         }
+    }
+
+    /** Returns this workspace's search, whose cache lasts from job to job. All indexes of one lineage version are alike. */
+    FamilySearch getFamilySearch(GraphIndex index) {
+        if (familySearch == null) {
+            familySearch = new FamilySearch(index, scenario.getMeter());
+        }
+        return familySearch;
     }
 
     /** Returns false if the searches of {@code job} enumerate fault sets instead. */

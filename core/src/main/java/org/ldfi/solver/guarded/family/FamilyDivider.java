@@ -1,0 +1,308 @@
+package org.ldfi.solver.guarded.family;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Counter;
+import org.ldfi.lineage.graph.WorkMeter;
+import org.ldfi.model.Cause;
+import org.ldfi.model.FaultSet;
+import org.ldfi.solver.guarded.family.Blame.Preference;
+
+/** Decides one family, or divides it so that its parts are nearer to a decision. */
+final class FamilyDivider {
+    private final Analysis analysis;
+    private final GraphIndex index;
+    private final WorkMeter meter;
+    private final KnownFailures known;
+    private final FamilySearch.Listener listener;
+    private final int fullMask;
+
+    /** The analysed family, without the classes that cannot fail. */
+    private Family family;
+
+    /** The failing runs of the root that reach all faults. */
+    private List<Runs> failing = List.of();
+
+    FamilyDivider(Analysis analysis, KnownFailures known, FamilySearch.Listener listener) {
+        this.analysis = analysis;
+        this.known = known;
+        this.listener = listener;
+        index = analysis.evaluator.index;
+        meter = analysis.evaluator.meter;
+        family = analysis.family;
+        fullMask = family.getFullMask();
+    }
+
+    /** Returns the parts that are left to search. */
+    List<Family> divideFamily() {
+        while (true) {
+            failing = analysis.listFailing(fullMask);
+            if (failing.isEmpty()) {
+                return List.of();
+            } else if (!analysis.closeUnreachedCounters()) {
+                Runs target = analysis.findSimplestFailure();
+                Blame blame = new Blame(meter, family.classes()).addRuns(target, Preference.FEWEST_ASSUMPTIONS);
+                if (!analysis.narrowTests(blame.counters)
+                        && !(family.pools().isEmpty() && analysis.narrowTests(analysis.listUndecidedCounters()))) {
+                    family = family.withClasses(analysis.listClasses(failing));
+                    return divideByTarget(target, blame);
+                }
+            }
+        }
+    }
+
+    private List<Family> divideByTarget(Runs target, Blame blame) {
+        List<Family> parts = PoolSplits.splitByBlame(family, blame);
+        if (parts == null) {
+            parts = target.mask == fullMask ? restrictToFailing() : separateReached(analysis.listFailing(target.mask));
+        }
+        if (parts != null) {
+            return parts;
+        }
+        List<Runs> others = analysis.listOthers(fullMask);
+        long[] undecidedClasses = ClassSets.intersect(family.classes(), analysis.listClasses(others));
+        if (family.pools().isEmpty() && undecidedClasses == ClassSets.NONE) {
+            return reportFamily();
+        } else if (family.pools().isEmpty() && !ClassSets.containsAll(undecidedClasses, family.classes())) {
+            return family.splitClasses(undecidedClasses);
+        } else if (blame.counters.isEmpty() == (target.mask == fullMask)) {
+            parts = blame.counters.isEmpty() ? separateReached(others) : splitForTests(target, blame);
+        }
+        if (parts != null) {
+            return parts;
+        }
+        analysis.listOthers(target.mask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+        return splitByBlame(blame, target.mask);
+    }
+
+    private Map<FaultRef, long[]> collectFaults(List<Runs> runs, int regionIndex, long[] counts) {
+        return FaultCollector.collectFaults(meter, runs, regionIndex, family.classes(), counts);
+    }
+
+    /** Drops the faults that no failing run reaches, and separates those that it reaches for different classes. */
+    private @Nullable List<Family> restrictToFailing() {
+        Family reduced = family;
+        for (int region = 0; region < family.regions().size(); region++) {
+            Map<FaultRef, long[]> reached = collectFaults(failing, region, Counts.NONE);
+            if (reached.isEmpty()) {
+                return List.of();
+            }
+            Map<Long, List<FaultRef>> groups = new LinkedHashMap<>();
+            reached.forEach((fault, classes) -> groups.computeIfAbsent(
+                            ClassSets.hashClasses(classes), absent -> new ArrayList<>())
+                    .add(fault));
+            if (family.regions().get(region).count() == 1
+                    && (groups.size() > 1
+                            || !ClassSets.containsAll(
+                                    reached.values().iterator().next(), family.classes()))) {
+                List<Family> parts = new ArrayList<>();
+                for (List<FaultRef> group : groups.values()) {
+                    parts.add(reduced.withFaults(region, PathTree.ofFaults(group))
+                            .withClasses(reached.getOrDefault(group.get(0), ClassSets.NONE)));
+                }
+                return family.divideShare(parts);
+            } else if (reached.size() < family.getFaults(region).size) {
+                reduced = reduced.withFaults(region, PathTree.ofFaults(reached.keySet()));
+            }
+        }
+        return reduced == family ? null : List.of(reduced);
+    }
+
+    /** Separates the faults that {@code runs}, which have one mask, reach from the other faults of a region. */
+    private @Nullable List<Family> separateReached(List<Runs> runs) {
+        for (int region = 0; region < family.regions().size() && !runs.isEmpty(); region++) {
+            int size = family.getFaults(region).size;
+            if (Family.getCount(runs.get(0).mask, region) > 0 && size > 1) {
+                Map<FaultRef, long[]> reached = collectFaults(runs, region, Counts.NONE);
+                if (!reached.isEmpty() && reached.size() < size) {
+                    return family.splitRegion(region, PathTree.ofFaults(reached.keySet()));
+                }
+            }
+        }
+        return null;
+    }
+
+    /** The tests that {@code target} needs may be true only because of faults that it does not reach. */
+    private @Nullable List<Family> splitForTests(Runs target, Blame blame) {
+        if (mayFailWithin(target.mask)) {
+            return null;
+        }
+        for (Counter counter : blame.counters) {
+            List<Family> parts = separateAdding(counter);
+            if (parts != null) {
+                return parts;
+            }
+        }
+        return halveRegion(fullMask);
+    }
+
+    /** Returns whether the injected faults and the regions of {@code mask} may fail without the rest of the family. */
+    private boolean mayFailWithin(int mask) {
+        List<Family.Region> kept = new ArrayList<>();
+        for (int region = 0; region < family.regions().size(); region++) {
+            if (Family.getCount(mask, region) > 0 || family.getFaults(region).size == 1) {
+                kept.add(family.regions().get(region));
+            }
+        }
+        Family smaller = new Family(family.classes(), family.injected(), List.of(), kept, 0);
+        int smallerMask = smaller.getFullMask();
+        Analysis base = new Analysis(analysis.evaluator, smaller, each -> each == smallerMask, null);
+        base.narrowAllTests();
+        return !base.listFailing(smallerMask).isEmpty();
+    }
+
+    /** Separates the faults of a region that cause further additions to {@code counter}. */
+    private @Nullable List<Family> separateAdding(Counter counter) {
+        int baseMask = family.getCertainMask();
+        int baseCount = 0;
+        for (Runs runs : analysis.listRuns(baseMask)) {
+            baseCount = Math.max(baseCount, Counts.getMax(Counts.getRange(runs.counts, counter.index)));
+        }
+        long[] counts = {Counts.packRange(counter.index, baseCount + 1, Counts.SATURATED)};
+        for (int region = 0; region < family.regions().size(); region++) {
+            int size = family.getFaults(region).size;
+            if (size > 1) {
+                Map<FaultRef, long[]> adding =
+                        collectFaults(analysis.listRuns(baseMask + Family.getUnitMask(region)), region, counts);
+                if (!adding.isEmpty() && adding.size() < size) {
+                    return family.splitRegion(region, PathTree.ofFaults(adding.keySet()));
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean isOpenAttribute(int variable) {
+        return index.isOpenAttribute(variable, family.classes());
+    }
+
+    /** Divides on the candidate, attribute test or region of {@code mask} that has the highest score. */
+    private List<Family> splitByBlame(Blame blame, int mask) {
+        List<Family> parts = PoolSplits.splitByBlame(family, blame);
+        if (parts != null) {
+            return parts;
+        }
+        int attribute = blame.chooseVariable(this::isOpenAttribute);
+        double bestScore = attribute < 0 ? -1 : blame.getScore(attribute);
+        int bestMask = 0;
+        for (int region = 0; region < family.regions().size(); region++) {
+            double score = family.regions().get(region).count() > 1 ? Double.MAX_VALUE : blame.regionScores[region];
+            if (Family.getCount(mask, region) > 0 && family.getFaults(region).size > 1 && score > bestScore) {
+                bestMask = Family.getUnitMask(region);
+                bestScore = score;
+            }
+        }
+        parts = halveRegion(bestMask);
+        if (parts != null) {
+            return parts;
+        }
+        return attribute >= 0 ? splitOnAttribute(attribute) : splitBlindly();
+    }
+
+    private List<Family> splitOnAttribute(int variable) {
+        return family.splitClasses(index.trueClasses[variable]);
+    }
+
+    /** Halves the largest region of {@code mask}. Returns null if each has one fault. */
+    private @Nullable List<Family> halveRegion(int mask) {
+        int largest = -1;
+        int largestSize = 1;
+        for (int region = 0; region < family.regions().size(); region++) {
+            if (Family.getCount(mask, region) > 0 && family.getFaults(region).size > largestSize) {
+                largest = region;
+                largestSize = family.getFaults(region).size;
+            }
+        }
+        if (largest < 0) {
+            return null;
+        }
+        PathTree half = RegionSplits.findHalf(failing, largest);
+        return half != null
+                ? family.splitRegion(largest, half)
+                : List.of(family.withFaults(
+                        largest,
+                        PathTree.ofFaults(collectFaults(failing, largest, Counts.NONE).keySet())));
+    }
+
+    private List<Family> splitBlindly() {
+        List<Family> parts = halveRegion(fullMask);
+        if (parts != null) {
+            return parts;
+        }
+        return family.pools().isEmpty() ? deriveSet() : PoolSplits.halveLargest(family);
+    }
+
+    private List<Family> deriveSet() {
+        FaultSet faults = new FaultSet(family.listFactors().stream()
+                .map(factor -> index.toFault(factor.get(0)))
+                .toList());
+        listener.deriveSet(faults, BitSet.valueOf(family.classes()));
+        return List.of();
+    }
+
+    /** Requires that each run which reaches all faults fails. */
+    private List<Family> reportFamily() {
+        for (int region = 0; region < family.regions().size(); region++) {
+            if (!family.regions().get(region).isListed()) {
+                List<Family> parts = restrictToFailing();
+                parts = parts == null ? halveRegion(Family.getUnitMask(region)) : parts;
+                return parts == null ? List.of() : parts;
+            }
+        }
+        ReachProof.Gap gap = ReachProof.findGap(analysis.evaluator, family);
+        if (gap != null) {
+            return splitByGap(gap);
+        }
+        CauseFinder.Outcome outcome = new CauseFinder(index.graph.getResults(), meter, family.classes())
+                .findCause(analysis.wrapFailing(fullMask, family.classes()));
+        Cause cause = outcome.cause();
+        if (cause == null) {
+            return splitByDifferences(outcome.differences());
+        }
+        reportProduct(cause);
+        return List.of();
+    }
+
+    private void reportProduct(Cause cause) {
+        known.visitMinimalParts(family.listFactors(), family.classes(), (factors, classes) -> {
+            factors.forEach(factor -> meter.addWork(factor.size()));
+            listener.acceptProduct(index.toFaults(factors), BitSet.valueOf(classes), cause);
+        });
+    }
+
+    private List<Family> splitByGap(ReachProof.Gap gap) {
+        List<Family> parts = restrictToFailing();
+        if (parts != null) {
+            return parts;
+        }
+        return gap.reached().isEmpty() ? splitByDifferences(failing) : family.splitRegion(gap.regionIndex(), gap.reached());
+    }
+
+    /** Divides a failing family so that the runs {@code differences} become more uniform. */
+    private List<Family> splitByDifferences(List<Runs> differences) {
+        if (!ClassSets.containsAll(family.classes(), analysis.family.classes())) {
+            return List.of(family);
+        }
+        for (Runs runs : differences) {
+            long[] selected = ClassSets.intersect(family.classes(), runs.classes);
+            if (selected != ClassSets.NONE && !ClassSets.containsAll(selected, family.classes())) {
+                return family.splitClasses(selected);
+            }
+        }
+        Blame blame = new Blame(meter, family.classes());
+        for (Runs runs : differences) {
+            List<Family> parts = halveRegion(runs.mask);
+            if (parts != null) {
+                return parts;
+            } else if (blame.addRuns(runs, Preference.LONGEST).chooseVariable(this::isOpenAttribute) >= 0) {
+                break;
+            }
+        }
+        failing.forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+        return splitByBlame(blame, 0);
+    }
+}
