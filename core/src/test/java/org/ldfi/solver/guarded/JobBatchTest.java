@@ -47,7 +47,6 @@ class JobBatchTest {
         Mesh mesh = HostileMeshGenerator.generateMesh(seed);
         SearchOptions options = new OptionsBuilder(mesh.requests(), 3).build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
-        // Without probes, each delta is a version of the lineage.
         Target emulator = new Emulator(mesh)::run;
         new SimulatedCampaign(search, () -> emulator, seed).runToEnd(unused -> {});
         RecordingContext context = new RecordingContext(search);
@@ -57,7 +56,9 @@ class JobBatchTest {
                 .setSize(3)
                 .setWorkLimit(1)
                 .setWorkPerSet(JobPlanner.WORK_PER_SET)
-                .setLineageVersion(search.getLineageVersion())
+                .setKnowsSmallerSets(seed % 2 == 0)
+                // Without probes, each delta is a version of the lineage, but for the sets of the sizes 0, 1 and 2.
+                .setLineageVersion(search.getLineageVersion() - 3)
                 .build();
         JobBatch batch = new JobBatch(context, 2 + (int) (seed % 3), template, 1, true);
         for (int jobId = 0; !batch.isFinished(); jobId++) {

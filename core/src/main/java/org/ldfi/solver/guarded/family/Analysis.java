@@ -36,6 +36,8 @@ final class Analysis {
     private final Int2ObjectMap<PathTree> testResults = new Int2ObjectOpenHashMap<>();
 
     private final List<Root> roots = new ArrayList<>();
+    private final List<ExcessModule> modules = new ArrayList<>();
+    private final List<ExcessModule> excludingModules = new ArrayList<>();
     private int narrowingCount;
 
     private record Root(int result, Runs runs) {
@@ -45,7 +47,7 @@ final class Analysis {
     }
 
     /** The test results of a family, which cover the runs of its parts that reach all faults. */
-    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount) {}
+    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<ExcessModule> modules) {}
 
     /**
      * @param isCovered accepts the masks of the runs that the analysis is about. Other runs are only a guess.
@@ -59,8 +61,15 @@ final class Analysis {
             // Most rules are cached with the results of a family that is so similar.
             testResults.putAll(hint.testResults);
             evaluateRoots();
-            return;
+        } else {
+            openCounters(hint);
         }
+        if (hint != null) {
+            hint.modules.forEach(this::addModule);
+        }
+    }
+
+    private void openCounters(@Nullable Hint hint) {
         int openCount;
         do {
             openCount = testResults.size();
@@ -74,8 +83,35 @@ final class Analysis {
         } while (testResults.size() > openCount);
     }
 
+    /** Leaves out, from now on, the runs that {@code module} shows not to be those of minimal sets. */
+    void addModule(ExcessModule module) {
+        modules.add(module);
+        if (module.excludesFamily(family)) {
+            excludingModules.add(module);
+            removeExcluded();
+        }
+    }
+
+    private void removeExcluded() {
+        excludingModules.forEach(module -> roots.removeIf(root -> module.isExceeded(root.runs)));
+    }
+
+    /** Returns the known module whose excess {@code runs} have, or null. */
+    @Nullable
+    ExcessModule findModule(Runs runs) {
+        return modules.stream().filter(module -> module.isExceeded(runs)).findFirst().orElse(null);
+    }
+
+    List<Counter> listOpenCounters() {
+        return testResults.keySet().intStream().mapToObj(evaluator.index.graph.getCounters()::get).toList();
+    }
+
+    List<Runs> listPassing() {
+        return roots.stream().filter(root -> root.result == ResultTable.PASS).map(Root::runs).toList();
+    }
+
     Hint getHint() {
-        return new Hint(testResults, family.countCandidates());
+        return new Hint(testResults, family.countCandidates(), modules);
     }
 
     private void evaluateRoots() {
@@ -86,6 +122,7 @@ final class Analysis {
                 roots.add(new Root(all.getResult(entry), all.runs[entry]));
             }
         }
+        removeExcluded();
         evaluator.meter.addWork(10L + all.size);
     }
 

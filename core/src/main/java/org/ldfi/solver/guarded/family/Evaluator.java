@@ -33,6 +33,9 @@ final class Evaluator {
     static final int MAY_BE_TRUE = 2;
 
     private static final int OVERFLOW_BITS = 0x08888888;
+    /** A wider stage is joined in blocks, which limits the height of its runs and so the depth of recursion. */
+    private static final int BLOCK_WIDTH = 48;
+
     private static final long NEVER_ENDS = Long.MIN_VALUE;
 
     /** Past this many combinations in one join, dividing the family costs less than evaluating it. */
@@ -161,7 +164,7 @@ final class Evaluator {
         PathTree[] regions = new PathTree[family.regions().size()];
         Arrays.setAll(regions, family::getFaults);
         regionCounts = new int[regions.length];
-        Arrays.setAll(regionCounts, region -> regions[region].size == 1 ? -1 : family.regions().get(region).count());
+        Arrays.setAll(regionCounts, region -> family.regions().get(region).isCertain() ? -1 : family.regions().get(region).count());
         certainMask = family.getCertainMask();
         hasCandidates = !family.pools().isEmpty();
         overflowBias = ~OVERFLOW_BITS & 0x0FFFFFFF & ~family.getFullMask();
@@ -326,31 +329,51 @@ final class Evaluator {
     /** Returns the runs of the children of {@code state} by guard. */
     private RunTable evaluateStage(State state, Site site, long[] finalCounts) {
         RunTable joined = null;
-        for (Child child : state.children) {
-            RunTable own = evaluateChild(child, site, finalCounts);
-            RunTable next = new RunTable(joined == null ? own.size : Math.max(joined.size, own.size));
-            for (int entry = 0; entry < own.size; entry++) {
-                long offsetMs = child.spec.offsetMs();
-                Runs runs = offsetMs == 0
-                        ? own.runs[entry]
-                        : Span.wrapRuns(null, 0, own.runs[entry]).addDelays(offsetMs, 0);
-                boolean ends = own.getResult(entry) != Derivation.UNKNOWN;
-                long term = ends ? results.getGuardTerm(child, own.getResult(entry)) : NEVER_ENDS;
-                if (joined == null) {
-                    next.addRuns(term, runs);
-                    continue;
-                }
-                for (int earlier = 0; earlier < joined.size; earlier++) {
-                    long guard = joined.labels[earlier];
-                    next.addRuns(
-                            ends && guard != NEVER_ENDS ? guard + term : NEVER_ENDS,
-                            composeRuns(Operator.PARALLEL, joined.runs[earlier], runs));
-                }
+        RunTable block = null;
+        for (int position = 0; position < state.children.length; position++) {
+            Child child = state.children[position];
+            block = joinTables(block, labelWithTerms(child, evaluateChild(child, site, finalCounts)));
+            if ((position + 1) % BLOCK_WIDTH == 0 || position + 1 == state.children.length) {
+                joined = joinTables(joined, block);
+                block = null;
             }
-            checkWidth(next);
-            joined = next;
         }
         return joined == null ? RunTable.of(0, Span.createLeaf(null, 0, 0)) : joined;
+    }
+
+    /** Returns the runs of {@code child} from the start of its stage, by its term of the guard. */
+    private RunTable labelWithTerms(Child child, RunTable own) {
+        RunTable labelled = own.terms;
+        if (labelled == null) {
+            labelled = new RunTable(own.size);
+            long offsetMs = child.spec.offsetMs();
+            for (int entry = 0; entry < own.size; entry++) {
+                int result = own.getResult(entry);
+                labelled.appendRuns(
+                        result == Derivation.UNKNOWN ? NEVER_ENDS : results.getGuardTerm(child, result),
+                        offsetMs == 0 ? own.runs[entry] : Span.wrapRuns(null, 0, own.runs[entry]).addDelays(offsetMs, 0));
+            }
+            own.terms = labelled;
+        }
+        return labelled;
+    }
+
+    private RunTable joinTables(@Nullable RunTable left, RunTable right) {
+        if (left == null) {
+            return right;
+        }
+        RunTable joined = new RunTable(Math.max(left.size, right.size));
+        for (int second = 0; second < right.size; second++) {
+            long term = right.labels[second];
+            for (int first = 0; first < left.size; first++) {
+                long guard = left.labels[first];
+                joined.addRuns(
+                        term == NEVER_ENDS || guard == NEVER_ENDS ? NEVER_ENDS : guard + term,
+                        composeRuns(Operator.PARALLEL, left.runs[first], right.runs[second]));
+            }
+        }
+        checkWidth(joined);
+        return joined;
     }
 
     /** Counts the work of a join's table. */

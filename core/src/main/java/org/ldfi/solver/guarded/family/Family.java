@@ -27,6 +27,10 @@ record Family(
 
     /** Exactly {@code count} of {@code faults}. */
     record Region(PathTree faults, int count) {
+        boolean isCertain() {
+            return count == 1 && faults.size == 1;
+        }
+
         boolean isListed() {
             return count == 1 && faults.size != PathTree.UNBOUNDED;
         }
@@ -74,7 +78,7 @@ record Family(
     int getCertainMask() {
         int mask = 0;
         for (int index = 0; index < regions.size(); index++) {
-            mask += getFaults(index).size == 1 ? getUnitMask(index) : 0;
+            mask += regions.get(index).isCertain() ? getUnitMask(index) : 0;
         }
         return mask;
     }

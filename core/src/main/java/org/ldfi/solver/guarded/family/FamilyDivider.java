@@ -45,6 +45,18 @@ final class FamilyDivider {
                 return List.of();
             } else if (!analysis.closeUnreachedCounters()) {
                 Runs target = analysis.findSimplestFailure();
+                ExcessModule module = analysis.findModule(target);
+                if (module == null) {
+                    module = ExcessModule.findModule(analysis, target);
+                    if (module != null) {
+                        analysis.addModule(module);
+                        continue;
+                    }
+                }
+                List<Family> parts = module == null ? null : module.splitFamily(family);
+                if (parts != null) {
+                    return parts;
+                }
                 Blame blame = new Blame(meter, family.classes()).addRuns(target, Preference.FEWEST_ASSUMPTIONS);
                 if (!analysis.narrowTests(blame.counters)
                         && !(family.pools().isEmpty() && analysis.narrowTests(analysis.listUndecidedCounters()))) {

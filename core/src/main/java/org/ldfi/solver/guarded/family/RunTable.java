@@ -11,6 +11,9 @@ final class RunTable {
     /** Up to this size a scan is quicker than a hash table. */
     private static final int MAX_SCANNED_SIZE = 24;
 
+    /** Rebalancing allocates a further node, which the short unions of most rules do not repay. */
+    private static final int MAX_IMBALANCE = 6;
+
     long[] labels;
     Runs[] runs;
     int size;
@@ -21,6 +24,10 @@ final class RunTable {
 
     @Nullable
     Child wrappedChild;
+
+    /** A memo: these runs of one child, by its term of the guard. */
+    @Nullable
+    RunTable terms;
 
     private @Nullable Long2IntOpenHashMap indexesByKey;
 
@@ -45,10 +52,21 @@ final class RunTable {
         }
         int index = findIndex(label, added);
         if (index >= 0) {
-            runs[index] = Runs.Pair.unite(runs[index], added);
+            runs[index] = uniteBalanced(runs[index], added);
         } else {
             appendRuns(label, added);
         }
+    }
+
+    /** Keeps the height of a union of many alternatives logarithmic, because the passes over it are recursive. */
+    private static Runs uniteBalanced(Runs known, Runs added) {
+        return known instanceof Runs.Pair union
+                        && union.operator == Runs.Operator.UNION
+                        && union.left instanceof Runs.Pair inner
+                        && inner.operator == Runs.Operator.UNION
+                        && inner.height > Math.max(union.right.height, added.height) + MAX_IMBALANCE
+                ? Runs.Pair.unite(inner, uniteBalanced(union.right, added))
+                : Runs.Pair.unite(known, added);
     }
 
     /** Adds an entry without uniting it with another. */

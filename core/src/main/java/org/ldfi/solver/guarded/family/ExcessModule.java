@@ -1,0 +1,195 @@
+package org.ldfi.solver.guarded.family;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.Reference2BooleanMap;
+import it.unimi.dsi.fastutil.objects.Reference2BooleanOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Counter;
+import org.ldfi.lineage.graph.Rule;
+import org.ldfi.solver.guarded.family.Runs.Pair;
+import org.ldfi.solver.guarded.family.Runs.Span;
+
+/**
+ * A span that decides alone whether a counter exceeds what a passing run allows, such as a retried write.
+ *
+ * <p>The span makes all additions to that counter, its tests see no addition from outside, and every passing run starts it. So
+ * if a set causes the excess, its faults in that span cause it too, and a minimal set has no other fault. Without this, each
+ * set that the ranges cannot decide in one span would be divided again beside every fault of every other span.
+ *
+ * @param excess the counts of the counter that fail
+ * @param pathFaults the path faults in the span
+ */
+record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
+    /** Returns whether each of {@code runs} has the excess. */
+    boolean isExceeded(Runs runs) {
+        return Counts.getMin(Counts.getRange(runs.counts, Counts.getCounterIndex(excess))) >= Counts.getMin(excess);
+    }
+
+    /** Returns whether each set of {@code family} has a fault outside the span. */
+    boolean excludesFamily(Family family) {
+        return Arrays.stream(family.injected()).anyMatch(variable -> !rule.hasVariable(variable))
+                || family.pools().stream()
+                        .anyMatch(pool -> Arrays.stream(pool.variables()).noneMatch(rule::hasVariable))
+                || family.regions().stream()
+                        .anyMatch(region -> region.faults().intersect(pathFaults).isEmpty());
+    }
+
+    /** Separates the faults of one pool or region that are in the span, or returns null if all are. Requires that some are. */
+    @Nullable
+    List<Family> splitFamily(Family family) {
+        for (int region = 0; region < family.regions().size(); region++) {
+            if (!family.getFaults(region).subtract(pathFaults).isEmpty()) {
+                return family.splitRegion(region, pathFaults);
+            }
+        }
+        for (int pool = 0; pool < family.pools().size(); pool++) {
+            if (!Arrays.stream(family.pools().get(pool).variables()).allMatch(rule::hasVariable)) {
+                return family.splitPool(pool, rule::hasVariable);
+            }
+        }
+        return null;
+    }
+
+    /** Returns a module whose excess {@code failing} has and outside of which the family has a fault, or null. */
+    static @Nullable ExcessModule findModule(Analysis analysis, Runs failing) {
+        Family family = analysis.family;
+        GraphIndex index = analysis.evaluator.index;
+        for (long range : failing.counts) {
+            Counter counter = index.graph.getCounters().get(Counts.getCounterIndex(range));
+            long excess = counter.hasFinalTest() ? findExcess(analysis, counter, Counts.getMin(range)) : 0;
+            if (excess != 0 && isUseful(createModule(index, excess, findChain(List.of(failing), counter)), family)) {
+                ExcessModule module = proveModule(analysis.evaluator, family, counter, Counts.getMin(range));
+                return isUseful(module, family) ? module : null;
+            }
+        }
+        return null;
+    }
+
+    private static boolean isUseful(@Nullable ExcessModule module, Family family) {
+        return module != null && (module.excludesFamily(family) || module.splitFamily(family) != null);
+    }
+
+    /** Returns the counts above those of all passing runs, or 0 if {@code count} is not among them. */
+    private static long findExcess(Analysis analysis, Counter counter, int count) {
+        int maxCount = 0;
+        for (Runs runs : analysis.listPassing()) {
+            maxCount = Math.max(maxCount, Counts.getMax(Counts.getRange(runs.counts, counter.index)));
+        }
+        return count > maxCount ? Counts.packRange(counter.index, maxCount + 1, Counts.SATURATED) : 0;
+    }
+
+    private static @Nullable ExcessModule proveModule(Evaluator evaluator, Family family, Counter counter, int count) {
+        // With the injected faults as candidates, and with every mask, the runs cover all subsets of the family's sets.
+        IntArrayList shared = new IntArrayList(family.injected());
+        family.pools().forEach(pool -> shared.addElements(shared.size(), pool.variables()));
+        List<Family.Pool> pools = shared.isEmpty() ? List.of() : List.of(new Family.Pool(shared.toIntArray(), 1));
+        // A count of 2 makes the evaluation leave out a region's only fault too.
+        List<Family.Region> regions = family.regions().stream()
+                .map(region -> region.isCertain() ? new Family.Region(region.faults(), 2) : region)
+                .toList();
+        Analysis subsets =
+                new Analysis(evaluator, new Family(family.classes(), new int[0], pools, regions, 0), mask -> true, null);
+        List<Child> chain = findChain(subsets.listCovered(), counter);
+        for (int checkedLength = -1; checkedLength != chain.size(); ) {
+            checkedLength = chain.size();
+            for (Counter open : subsets.listOpenCounters()) {
+                if (!chain.isEmpty() && getRule(chain).hasVariable(open.variable)) {
+                    int commonLength = Arrays.mismatch(chain.toArray(), findChain(subsets.listCovered(), open).toArray());
+                    chain = commonLength < 0 ? chain : trimChain(chain.subList(0, commonLength));
+                }
+            }
+        }
+        long excess = findExcess(subsets, counter, count);
+        for (Runs runs : subsets.listPassing()) {
+            if (excess == 0 || !startsChain(runs, chain, family.classes(), new Reference2BooleanOpenHashMap<>())) {
+                return null;
+            }
+        }
+        return createModule(evaluator.index, excess, chain);
+    }
+
+    private static Rule getRule(List<Child> chain) {
+        return ((Child.Internal) chain.get(chain.size() - 1)).rule;
+    }
+
+    private static @Nullable ExcessModule createModule(GraphIndex index, long excess, List<Child> chain) {
+        if (chain.isEmpty() || excess == 0) {
+            return null;
+        }
+        AttemptPath path = AttemptPath.ROOT;
+        for (Child child : chain) {
+            path = child instanceof Child.Rpc rpc ? path.getChild(rpc.nameId) : path;
+        }
+        PathTree.Builder faults = new PathTree.Builder();
+        for (int nameId : index.getInputs(getRule(chain)).attemptNames()) {
+            faults.addBits(path.getChild(nameId), PathTree.BOTH_BITS, PathTree.BOTH_BITS);
+        }
+        return new ExcessModule(excess, getRule(chain), faults.build());
+    }
+
+    /** Returns the spans, from the root's child down to an internal span, that hold all additions to {@code counter}. */
+    private static List<Child> findChain(List<Runs> roots, Counter counter) {
+        List<Child> chain = new ArrayList<>();
+        List<Runs> level = roots;
+        while (true) {
+            List<Span> adding = new ArrayList<>();
+            Set<Runs> visited = new ReferenceOpenHashSet<>();
+            level.forEach(runs -> collectAdding(runs, counter, visited, adding));
+            if (adding.isEmpty() || adding.stream().anyMatch(span -> span.child != adding.get(0).child)) {
+                return trimChain(chain);
+            }
+            chain.add(adding.get(0).child);
+            level = adding.stream().map(span -> span.operand).filter(Objects::nonNull).toList();
+        }
+    }
+
+    private static List<Child> trimChain(List<Child> chain) {
+        return chain.isEmpty() || chain.get(chain.size() - 1) instanceof Child.Internal
+                ? chain
+                : trimChain(chain.subList(0, chain.size() - 1));
+    }
+
+    private static void collectAdding(Runs runs, Counter counter, Set<Runs> visited, List<Span> adding) {
+        if (Counts.getMax(Counts.getRange(runs.counts, counter.index)) == 0 || !visited.add(runs)) {
+            return;
+        }
+        if (runs instanceof Pair pair) {
+            collectAdding(pair.left, counter, visited, adding);
+            collectAdding(pair.right, counter, visited, adding);
+        } else if (runs instanceof Span span && span.child != null) {
+            adding.add(span);
+        } else if (runs instanceof Span span && span.operand != null) {
+            collectAdding(span.operand, counter, visited, adding);
+        }
+    }
+
+    /** Returns whether each of {@code runs} for one of {@code classes} starts all spans of {@code chain}. */
+    private static boolean startsChain(Runs runs, List<Child> chain, long[] classes, Reference2BooleanMap<Runs> memo) {
+        if (chain.isEmpty() || ClassSets.intersect(runs.classes, classes) == ClassSets.NONE) {
+            return true;
+        } else if (runs instanceof Span span && span.child != null) {
+            return span.child == chain.get(0)
+                    && (chain.size() == 1
+                            || (span.operand != null
+                                    && startsChain(span.operand, chain.subList(1, chain.size()), classes, memo)));
+        } else if (runs instanceof Span span) {
+            return span.operand != null && startsChain(span.operand, chain, classes, memo);
+        } else if (!memo.containsKey(runs)) {
+            Pair pair = (Pair) runs;
+            boolean left = startsChain(pair.left, chain, classes, memo);
+            memo.put(
+                    runs,
+                    pair.operator == Runs.Operator.UNION
+                            ? left && startsChain(pair.right, chain, classes, memo)
+                            : left || startsChain(pair.right, chain, classes, memo));
+        }
+        return memo.getBoolean(runs);
+    }
+}
