@@ -95,7 +95,9 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
 
     private static DifferentialCase generateLayeredCase(long seed, SplittableRandom random, Mesh mesh, int maxFaults) {
         List<FaultKind> kinds = random.nextInt(8) == 0
-                ? FaultKind.EMULATED.stream().filter(kind -> !kind.isMidRunCrash()).toList()
+                ? FaultKind.EMULATED.stream()
+                        .filter(kind -> !kind.isMidRunCrash())
+                        .toList()
                 : FaultKind.DEFAULTS;
         return generateCase(seed, random, mesh, maxFaults, kinds)
                 .withOpacity(Opacity.TRANSPARENT)

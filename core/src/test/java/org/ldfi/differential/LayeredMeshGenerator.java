@@ -46,7 +46,8 @@ final class LayeredMeshGenerator {
             Mesh mesh = MeshFile.parse(new LayeredMeshGenerator(random, shape).formatMesh(), "layered");
             try {
                 Evidence evidence = new Emulator(mesh)
-                        .run(new Experiment(1, mesh.requests().get(mesh.requests().size() - 1), FaultSet.EMPTY));
+                        .run(new Experiment(
+                                1, mesh.requests().get(mesh.requests().size() - 1), FaultSet.EMPTY));
                 long callCount = evidence.spans().stream()
                         .filter(span -> span.kind() instanceof SpanKind.Rpc)
                         .count();
@@ -94,7 +95,9 @@ final class LayeredMeshGenerator {
         }
         for (int delay = 0; layer < 1 && delay < shape.attributeCount / 2; delay++) {
             // These steps give the classes different durations, and add no faults.
-            steps.add(random.nextInt(steps.size() + 1), "{name: d%d, increment: delays%s}".formatted(delay, formatGuard()));
+            steps.add(
+                    random.nextInt(steps.size() + 1),
+                    "{name: d%d, increment: delays%s}".formatted(delay, formatGuard()));
         }
         return "  %s: {replicas: %d, endpoints: {get: {latency_ms: %d, steps: [%s]}}}\n"
                 .formatted(name, pickValue(1, 2, 2, 3), pickValue(1, 2, 5), String.join(", ", steps));
@@ -102,15 +105,16 @@ final class LayeredMeshGenerator {
 
     private String formatJoin(int layer) {
         String options = isChosen(30) ? ", min_success: 1" + (isChosen(50) ? ", race: true" : "") : "";
-        return "{name: j%d, parallel: [%s, %s]%s}".formatted(stepCount++, formatCall(layer), formatCall(layer), options);
+        return "{name: j%d, parallel: [%s, %s]%s}"
+                .formatted(stepCount++, formatCall(layer), formatCall(layer), options);
     }
 
     private String formatCall(int layer) {
         int calleeLayer = random.nextInt(layer + 1, LAYER_COUNT);
         String callee = "s" + calleeLayer + random.nextInt(SERVICES_PER_LAYER);
         int timeoutMs = pickValue(10, 20, 40) * (calleeLayer == LAYER_COUNT - 1 ? 1 : 2);
-        StringBuilder call = new StringBuilder(
-                "{name: c%d, call: %s.get, timeout_ms: %d".formatted(stepCount++, callee, timeoutMs));
+        StringBuilder call =
+                new StringBuilder("{name: c%d, call: %s.get, timeout_ms: %d".formatted(stepCount++, callee, timeoutMs));
         boolean isRetried = isChosen(shape.retriedPercent);
         if (isRetried) {
             call.append(", attempts: ").append(pickValue(2, 3));
@@ -118,13 +122,15 @@ final class LayeredMeshGenerator {
         switch (random.nextInt(8)) {
             case 0 -> call.append(isRetried ? ", hedge_delay_ms: " + timeoutMs / 2 : "");
             case 1 -> call.append(", retry_budget: {counter: budget, limit: %d}".formatted(pickValue(1, 2, 3)));
-            case 2, 3 -> call.append(", circuit_breaker: {counter: %s, threshold: %d}".formatted(callee, 3 - calleeLayer / 2));
+            case 2, 3 ->
+                call.append(", circuit_breaker: {counter: %s, threshold: %d}".formatted(callee, 3 - calleeLayer / 2));
             case 4 -> call.append(", backoff_ms: 10");
             default -> {}
         }
         switch (random.nextInt(10)) {
             case 0, 1, 2 -> call.append(OPTIONAL);
-            case 3 -> call.append(", deadline_ms: ").append(pickValue(0, 15, 30)).append(OPTIONAL);
+            case 3 ->
+                call.append(", deadline_ms: ").append(pickValue(0, 15, 30)).append(OPTIONAL);
             case 4 ->
                 call.append(", fallback: {name: c%d, call: s20.get, timeout_ms: 10%s}"
                         .formatted(stepCount++, isChosen(50) ? ", map: {ok: error}" : ""));

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -44,25 +44,30 @@ public final class SearchAssertions {
 
     /** Each listed set, predicted or not, fails with the cause of its finding for each of its requests. */
     public static void assertCausesMatchRuns(Search search, Target target) {
-        search.streamFailingSets().forEach(set -> set.requests().stream().forEach(requestIndex -> {
-            Experiment experiment = new Experiment(set.seed(), search.getOptions().requests().get(requestIndex), set.faults());
-            Judgement judgement = judgeExperiment(target, experiment);
-            if (judgement.cause() == null
-                    || !Finding.computeId(judgement.cause()).equals(set.findingId())) {
-                throw new AssertionError(experiment + " ran with " + judgement.cause() + ", but is listed under "
-                        + search.getFindings().stream()
-                                .filter(finding -> finding.id().equals(set.findingId()))
-                                .map(Finding::cause)
-                                .toList());
-            }
-        }));
+        search.streamFailingSets()
+                .forEach(set -> set.requests().stream().forEach(requestIndex -> {
+                    Experiment experiment = new Experiment(
+                            set.seed(), search.getOptions().requests().get(requestIndex), set.faults());
+                    Judgement judgement = judgeExperiment(target, experiment);
+                    if (judgement.cause() == null
+                            || !Finding.computeId(judgement.cause()).equals(set.findingId())) {
+                        throw new AssertionError(
+                                experiment + " ran with " + judgement.cause() + ", but is listed under "
+                                        + search.getFindings().stream()
+                                                .filter(finding -> finding.id().equals(set.findingId()))
+                                                .map(Finding::cause)
+                                                .toList());
+                    }
+                }));
     }
 
     /** Each finding affects exactly the requests of its listed sets. */
     public static void assertAffectedRequestsMatchSets(Search search) {
         Map<String, BitSet> requestsByFinding = new HashMap<>();
         search.streamFailingSets()
-                .forEach(set -> requestsByFinding.computeIfAbsent(set.findingId(), absent -> new BitSet()).or(set.requests()));
+                .forEach(set -> requestsByFinding
+                        .computeIfAbsent(set.findingId(), absent -> new BitSet())
+                        .or(set.requests()));
         assertThat(search.getFindings().stream().collect(Collectors.toMap(Finding::id, Finding::affectedRequests)))
                 .as("affected requests")
                 .isEqualTo(requestsByFinding);

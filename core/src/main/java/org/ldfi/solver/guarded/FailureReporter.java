@@ -1,8 +1,10 @@
 package org.ldfi.solver.guarded;
 
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -12,8 +14,6 @@ import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
-import com.google.protobuf.ByteString;
-import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.DiagramCodec;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -57,7 +57,8 @@ final class FailureReporter {
     void publishSmallerSets(int completeSize) {
         if (completeSize < options.maxFaults()) {
             ByteString sets = DiagramCodec.encodeDiagram(smallerSets.build()).toByteString();
-            context.publishDelta(LineageDelta.newBuilder().setFailingSets(sets).build().toByteString());
+            context.publishDelta(
+                    LineageDelta.newBuilder().setFailingSets(sets).build().toByteString());
         }
     }
 

@@ -92,7 +92,11 @@ final class FamilySolver implements FamilySearch.Listener {
             BitSet classes = new BitSet();
             classes.set(key.classIndex());
             known.addSet(
-                    new FaultSet(key.faults().intStream().mapToObj(workspace.sites::toFault).toList()), classes);
+                    new FaultSet(key.faults()
+                            .intStream()
+                            .mapToObj(workspace.sites::toFault)
+                            .toList()),
+                    classes);
         });
         return known;
     }

@@ -336,7 +336,8 @@ public final class GuardedStrategy implements Strategy {
             markDetermined(question.size());
         } else if (question instanceof Question.Prove && !open.isOptional()) {
             // A derived failure whose subsets pass is minimal whatever else is open, so it need not wait.
-            askQuestion(new Question.Enumerate(question.size(), question.size() == enumeratedSize + 1, false, null), false);
+            askQuestion(
+                    new Question.Enumerate(question.size(), question.size() == enumeratedSize + 1, false, null), false);
         }
     }
 

@@ -19,12 +19,12 @@ import org.ldfi.model.Request;
 import org.ldfi.model.TraceNode;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.StrategyWorker;
 import org.ldfi.solver.diagram.DiagramCodec;
 import org.ldfi.solver.diagram.FailingSetDiagram;
-import org.ldfi.solver.proto.DiagramMessage;
-import org.ldfi.solver.StrategyWorker;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.proto.DiagramMessage;
 
 /** The worker's half of the guarded search: it reduces traces and solves jobs against its copy of the lineage. */
 public final class GuardedWorker implements StrategyWorker {
@@ -62,7 +62,8 @@ public final class GuardedWorker implements StrategyWorker {
             return;
         }
         if (delta.hasFailingSets()) {
-            smallerSets = DiagramCodec.decodeDiagram(SolverCodec.parseMessage(DiagramMessage.parser(), delta.getFailingSets()));
+            smallerSets = DiagramCodec.decodeDiagram(
+                    SolverCodec.parseMessage(DiagramMessage.parser(), delta.getFailingSets()));
             return;
         }
         lock.writeLock().lock();

@@ -164,7 +164,10 @@ final class JobBatch {
         } else if (candidateCount == 0 || template.getEnumerates()) {
             if (tree.isComplete()) {
                 finishSearch(tree);
-            } else if (trees.size() == 1 && !answer.getSearchesFamilies() && !tree.template.getEnumerates() && tree.hasPendingJob()) {
+            } else if (trees.size() == 1
+                    && !answer.getSearchesFamilies()
+                    && !tree.template.getEnumerates()
+                    && tree.hasPendingJob()) {
                 startEnumerationIfDue(tree);
             }
             openPendingJobs();

@@ -30,7 +30,11 @@ sealed interface Question {
      * @param isFinal whether the size is determined, so that the answer is complete
      * @param listing as in {@link Listing#previous}
      */
-    record Enumerate(int size, boolean isNextSize, boolean isFinal, @Nullable UndeterminedSets listing) implements Question {}
+    record Enumerate(
+            int size,
+            boolean isNextSize,
+            boolean isFinal,
+            @Nullable UndeterminedSets listing) implements Question {}
 
     /** Which sets that derive success shall run, to check the target's promises?
      *

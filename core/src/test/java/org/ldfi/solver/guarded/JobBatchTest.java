@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.differential.SimulatedCampaign;
+import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.mesh.generator.HostileMeshGenerator;
@@ -57,8 +58,7 @@ class JobBatchTest {
                 .setWorkLimit(1)
                 .setWorkPerSet(JobPlanner.WORK_PER_SET)
                 .setKnowsSmallerSets(seed % 2 == 0)
-                // Without probes, each delta is a version of the lineage, but for the sets of the sizes 0, 1 and 2.
-                .setLineageVersion(search.getLineageVersion() - 3)
+                .setLineageVersion(countVersions(search))
                 .build();
         JobBatch batch = new JobBatch(context, 2 + (int) (seed % 3), template, 1, true);
         for (int jobId = 0; !batch.isFinished(); jobId++) {
@@ -78,6 +78,14 @@ class JobBatchTest {
         assertThat(expected.isEmpty() || context.jobs.size() > 1)
                 .as("the search was divided")
                 .isTrue();
+    }
+
+    /** Without probes, each delta is a version of the lineage unless it holds failing sets. */
+    private static int countVersions(Search search) {
+        return (int) search.getDeltas(0, search.getLineageVersion()).stream()
+                .map(bytes -> SolverCodec.parseMessage(LineageDelta.parser(), bytes.substring(1)))
+                .filter(delta -> !delta.hasFailingSets())
+                .count();
     }
 
     private static final class RecordingContext implements StrategyContext {

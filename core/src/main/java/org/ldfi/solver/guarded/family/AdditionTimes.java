@@ -67,7 +67,8 @@ record AdditionTimes(
                 && span.result == ResultTable.TRUE
                 && !test.isFinal
                 && test.atLeast == getLimit(counter)) {
-            // A true test shows that the counter has reached its greatest threshold, wherever those additions were made.
+            // A true test shows that the counter has reached its greatest threshold, wherever those additions were
+            // made.
             certain = new long[test.atLeast];
             Arrays.fill(certain, -1);
         }

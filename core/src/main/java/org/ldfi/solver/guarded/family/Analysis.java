@@ -75,7 +75,8 @@ final class Analysis {
             openCount = testResults.size();
             evaluateRoots();
             listReachedCounters(mask -> true).stream().forEach(counter -> {
-                PathTree possible = hint == null ? PathTree.ofUniform(PathTree.BOTH_BITS) : hint.testResults.get(counter);
+                PathTree possible =
+                        hint == null ? PathTree.ofUniform(PathTree.BOTH_BITS) : hint.testResults.get(counter);
                 if (possible != null) {
                     testResults.put(counter, possible);
                 }
@@ -99,15 +100,25 @@ final class Analysis {
     /** Returns the known module whose excess {@code runs} have, or null. */
     @Nullable
     ExcessModule findModule(Runs runs) {
-        return modules.stream().filter(module -> module.isExceeded(runs)).findFirst().orElse(null);
+        return modules.stream()
+                .filter(module -> module.isExceeded(runs))
+                .findFirst()
+                .orElse(null);
     }
 
     List<Counter> listOpenCounters() {
-        return testResults.keySet().intStream().mapToObj(evaluator.index.graph.getCounters()::get).toList();
+        return testResults
+                .keySet()
+                .intStream()
+                .mapToObj(evaluator.index.graph.getCounters()::get)
+                .toList();
     }
 
     List<Runs> listPassing() {
-        return roots.stream().filter(root -> root.result == ResultTable.PASS).map(Root::runs).toList();
+        return roots.stream()
+                .filter(root -> root.result == ResultTable.PASS)
+                .map(Root::runs)
+                .toList();
     }
 
     Hint getHint() {
@@ -194,7 +205,10 @@ final class Analysis {
     }
 
     List<Runs> listCovered() {
-        return roots.stream().map(Root::runs).filter(runs -> isCovered.test(runs.mask)).toList();
+        return roots.stream()
+                .map(Root::runs)
+                .filter(runs -> isCovered.test(runs.mask))
+                .toList();
     }
 
     List<Runs> listRuns(int mask) {

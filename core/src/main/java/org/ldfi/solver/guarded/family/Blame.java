@@ -71,7 +71,9 @@ final class Blame {
 
     /** Returns the accepted variables that have a score, from the highest down. */
     int[] listVariables(IntPredicate isAccepted) {
-        return variableScores.keySet().intStream()
+        return variableScores
+                .keySet()
+                .intStream()
                 .filter(isAccepted)
                 .boxed()
                 .sorted((left, right) -> Double.compare(getScore(right), getScore(left)))
@@ -157,7 +159,8 @@ final class Blame {
         if (!hasLeft || ClassSets.intersect(pair.right.classes, classes) == ClassSets.NONE) {
             return walkRuns(hasLeft ? pair.left : pair.right, preference, counterIndex, score);
         }
-        double gain = measureRuns(pair.left, preference, counterIndex) - measureRuns(pair.right, preference, counterIndex);
+        double gain =
+                measureRuns(pair.left, preference, counterIndex) - measureRuns(pair.right, preference, counterIndex);
         if (preference == Preference.FEWEST_ASSUMPTIONS) {
             return walkRuns(gain >= 0 ? pair.left : pair.right, preference, counterIndex, score / 2);
         }
@@ -210,10 +213,10 @@ final class Blame {
             int index = Counts.getCounterIndex(selected);
             boolean needsMore = Counts.getMin(selected) > Counts.getMin(Counts.getRange(operand.counts, index));
             return walkRuns(
-                            operand,
-                            needsMore ? Preference.MOST_ADDITIONS : Preference.FEWEST_ADDITIONS,
-                            index,
-                            ADDITION_SCORE);
+                    operand,
+                    needsMore ? Preference.MOST_ADDITIONS : Preference.FEWEST_ADDITIONS,
+                    index,
+                    ADDITION_SCORE);
         } else if (span.operandMinMs > operand.minMs && (preference == Preference.FEWEST_ASSUMPTIONS || prefersTime)) {
             return walkRuns(operand, Preference.LONGEST, -1, score);
         } else if (span.operandMaxMs < operand.maxMs && preference == Preference.SHORTEST) {

@@ -135,7 +135,13 @@ final class CauseFinder {
     /** Returns a span whose children are in the operand of {@code span}. */
     private Node createRuleNode(String name, Span span, int result, int stage, long endMs, boolean isReadWhole) {
         SpanKind kind = span.child instanceof Child.Internal internal ? internal.spec.kind() : SpanKind.Internal.PLAIN;
-        return new Node(name, kind, results.getName(result), stage, endMs, () -> listChildren(span, result, endMs, isReadWhole));
+        return new Node(
+                name,
+                kind,
+                results.getName(result),
+                stage,
+                endMs,
+                () -> listChildren(span, result, endMs, isReadWhole));
     }
 
     private List<TraceNode> listChildren(Span span, int result, long endMs, boolean isReadWhole) {
@@ -144,8 +150,10 @@ final class CauseFinder {
             differences = differences.isEmpty() ? List.of(span) : differences;
             variants = span.operand == null
                     ? List.of(List.of())
-                    : List.copyOf(
-                            listVariants(span.operand, isReadWhole ? child -> true : selectChildren(span, result), new Reference2ObjectOpenHashMap<>()));
+                    : List.copyOf(listVariants(
+                            span.operand,
+                            isReadWhole ? child -> true : selectChildren(span, result),
+                            new Reference2ObjectOpenHashMap<>()));
             variantsByListing.put(new Listing(span, isReadWhole), variants);
         }
         List<List<Item>> options = variants;
@@ -180,9 +188,8 @@ final class CauseFinder {
                 : span.child instanceof Child.Internal own ? own : null;
         if (internal == null
                 || internal.rule.children.stream()
-                        .anyMatch(child -> child instanceof Child.Rpc
-                                || child instanceof Child.CounterTest
-                                || isAttempt(child))) {
+                        .anyMatch(child ->
+                                child instanceof Child.Rpc || child instanceof Child.CounterTest || isAttempt(child))) {
             return child -> true;
         }
         return slowestCalls.isFailure(result)
@@ -215,7 +222,8 @@ final class CauseFinder {
         return variants;
     }
 
-    private static Set<List<Item>> combineVariants(Runs.Operator operator, Set<List<Item>> left, Set<List<Item>> right) {
+    private static Set<List<Item>> combineVariants(
+            Runs.Operator operator, Set<List<Item>> left, Set<List<Item>> right) {
         Set<List<Item>> variants = new LinkedHashSet<>();
         if (operator == Runs.Operator.UNION) {
             variants.addAll(left);
@@ -283,7 +291,13 @@ final class CauseFinder {
         private final Supplier<List<TraceNode>> childSupplier;
         private @Nullable List<TraceNode> children;
 
-        Node(String name, SpanKind kind, String result, int stage, long endMs, Supplier<List<TraceNode>> childSupplier) {
+        Node(
+                String name,
+                SpanKind kind,
+                String result,
+                int stage,
+                long endMs,
+                Supplier<List<TraceNode>> childSupplier) {
             this.name = name;
             this.kind = kind;
             this.result = result;

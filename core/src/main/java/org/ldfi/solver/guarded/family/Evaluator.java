@@ -164,7 +164,11 @@ final class Evaluator {
         PathTree[] regions = new PathTree[family.regions().size()];
         Arrays.setAll(regions, family::getFaults);
         regionCounts = new int[regions.length];
-        Arrays.setAll(regionCounts, region -> family.regions().get(region).isCertain() ? -1 : family.regions().get(region).count());
+        Arrays.setAll(
+                regionCounts,
+                region -> family.regions().get(region).isCertain()
+                        ? -1
+                        : family.regions().get(region).count());
         certainMask = family.getCertainMask();
         hasCandidates = !family.pools().isEmpty();
         overflowBias = ~OVERFLOW_BITS & 0x0FFFFFFF & ~family.getFullMask();
@@ -239,8 +243,7 @@ final class Evaluator {
         State state = race.getSuccessor(RaceTally.getGuard(name));
         return state == null
                 ? RunTable.of(
-                        Derivation.UNKNOWN,
-                        Span.createHypothesis(Keys.getStateKey(race.key, RaceTally.getGuard(name))))
+                        Derivation.UNKNOWN, Span.createHypothesis(Keys.getStateKey(race.key, RaceTally.getGuard(name))))
                 : evaluateChild(state.children[0], site, Counts.NONE);
     }
 
@@ -249,7 +252,9 @@ final class Evaluator {
         if (state.action instanceof Action.End end) {
             Runs tail = prefixes != null && end.tailMs() == 0 ? null : Span.createLeaf(null, 0, end.tailMs());
             appendToEach(prefixes, tail, state.result, ends);
-        } else if (prefixes != null && state.rule == index.graph.getRoot() && Arrays.stream(state.children).anyMatch(GraphIndex::isFinalTest)) {
+        } else if (prefixes != null
+                && state.rule == index.graph.getRoot()
+                && Arrays.stream(state.children).anyMatch(GraphIndex::isFinalTest)) {
             for (int entry = 0; entry < prefixes.size; entry++) {
                 followFinalTests(state, prefixes.runs[entry], site, ends);
             }
@@ -322,7 +327,9 @@ final class Evaluator {
         for (int entry = 0; entry < prefixes.size; entry++) {
             destination.addRuns(
                     label,
-                    suffix == null ? prefixes.runs[entry] : composeRuns(Operator.SEQUENCE, prefixes.runs[entry], suffix));
+                    suffix == null
+                            ? prefixes.runs[entry]
+                            : composeRuns(Operator.SEQUENCE, prefixes.runs[entry], suffix));
         }
     }
 
@@ -351,7 +358,9 @@ final class Evaluator {
                 int result = own.getResult(entry);
                 labelled.appendRuns(
                         result == Derivation.UNKNOWN ? NEVER_ENDS : results.getGuardTerm(child, result),
-                        offsetMs == 0 ? own.runs[entry] : Span.wrapRuns(null, 0, own.runs[entry]).addDelays(offsetMs, 0));
+                        offsetMs == 0
+                                ? own.runs[entry]
+                                : Span.wrapRuns(null, 0, own.runs[entry]).addDelays(offsetMs, 0));
             }
             own.terms = labelled;
         }
@@ -502,7 +511,8 @@ final class Evaluator {
         for (int variable : rpc.blockingFaults) {
             if (Bits.get(openVariables, variable)) {
                 table.addRuns(
-                        ResultTable.TIMEOUT, assumeFault(Span.createLeaf(rpc, ResultTable.TIMEOUT, timeoutMs), variable));
+                        ResultTable.TIMEOUT,
+                        assumeFault(Span.createLeaf(rpc, ResultTable.TIMEOUT, timeoutMs), variable));
             }
         }
         return table;
@@ -551,7 +561,8 @@ final class Evaluator {
                     .detachOperand(latencyMs, timeoutMs);
             span.operandResult = result;
             span.isLate = true;
-            table.addRuns(ResultTable.TIMEOUT, responseMask == 0 ? span : span.addFault(FaultRef.RESPONSE, responseMask));
+            table.addRuns(
+                    ResultTable.TIMEOUT, responseMask == 0 ? span : span.addFault(FaultRef.RESPONSE, responseMask));
         }
     }
 

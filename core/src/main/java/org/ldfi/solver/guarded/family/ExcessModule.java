@@ -38,7 +38,8 @@ record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
                 || family.pools().stream()
                         .anyMatch(pool -> Arrays.stream(pool.variables()).noneMatch(rule::hasVariable))
                 || family.regions().stream()
-                        .anyMatch(region -> region.faults().intersect(pathFaults).isEmpty());
+                        .anyMatch(
+                                region -> region.faults().intersect(pathFaults).isEmpty());
     }
 
     /** Separates the faults of one pool or region that are in the span, or returns null if all are. Requires that some are. */
@@ -63,10 +64,12 @@ record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
         GraphIndex index = analysis.evaluator.index;
         for (long range : failing.counts) {
             Counter counter = index.graph.getCounters().get(Counts.getCounterIndex(range));
-            long excess = counter.hasFinalTest() ? findExcess(analysis, counter, Counts.getMin(range)) : 0;
-            if (excess != 0 && isUseful(createModule(index, excess, findChain(List.of(failing), counter)), family)) {
+            if (Counts.getMin(range) >= index.excessCounts[counter.index]
+                    && isUseful(createModule(index, range, findChain(analysis.listCovered(), counter)), family)) {
                 ExcessModule module = proveModule(analysis.evaluator, family, counter, Counts.getMin(range));
-                return isUseful(module, family) ? module : null;
+                if (isUseful(module, family)) {
+                    return module;
+                }
             }
         }
         return null;
@@ -94,14 +97,16 @@ record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
         List<Family.Region> regions = family.regions().stream()
                 .map(region -> region.isCertain() ? new Family.Region(region.faults(), 2) : region)
                 .toList();
-        Analysis subsets =
-                new Analysis(evaluator, new Family(family.classes(), new int[0], pools, regions, 0), mask -> true, null);
+        Analysis subsets = new Analysis(
+                evaluator, new Family(family.classes(), new int[0], pools, regions, 0), mask -> true, null);
         List<Child> chain = findChain(subsets.listCovered(), counter);
         for (int checkedLength = -1; checkedLength != chain.size(); ) {
             checkedLength = chain.size();
             for (Counter open : subsets.listOpenCounters()) {
                 if (!chain.isEmpty() && getRule(chain).hasVariable(open.variable)) {
-                    int commonLength = Arrays.mismatch(chain.toArray(), findChain(subsets.listCovered(), open).toArray());
+                    int commonLength = Arrays.mismatch(
+                            chain.toArray(),
+                            findChain(subsets.listCovered(), open).toArray());
                     chain = commonLength < 0 ? chain : trimChain(chain.subList(0, commonLength));
                 }
             }
@@ -146,7 +151,10 @@ record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
                 return trimChain(chain);
             }
             chain.add(adding.get(0).child);
-            level = adding.stream().map(span -> span.operand).filter(Objects::nonNull).toList();
+            level = adding.stream()
+                    .map(span -> span.operand)
+                    .filter(Objects::nonNull)
+                    .toList();
         }
     }
 

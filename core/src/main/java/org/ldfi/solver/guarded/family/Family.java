@@ -15,8 +15,7 @@ import java.util.function.IntPredicate;
  * @param regions disjoint sets of path faults
  * @param share the estimated part of the whole search, for the display of progress
  */
-record Family(
-        long[] classes, int[] injected, List<Pool> pools, List<Region> regions, double share) {
+record Family(long[] classes, int[] injected, List<Pool> pools, List<Region> regions, double share) {
     /** A mask holds a count for each region in this many bits, of which the highest detects an overflow. */
     static final int BITS_PER_REGION = 4;
 
@@ -87,7 +86,12 @@ record Family(
     long countMinCrashes(IntPredicate isCrash) {
         long count = Arrays.stream(injected).filter(isCrash).count();
         for (Pool pool : pools) {
-            count += Math.max(0, pool.count - Arrays.stream(pool.variables).filter(isCrash.negate()).count());
+            count += Math.max(
+                    0,
+                    pool.count
+                            - Arrays.stream(pool.variables)
+                                    .filter(isCrash.negate())
+                                    .count());
         }
         return count;
     }
@@ -142,7 +146,8 @@ record Family(
     List<Family> splitPool(int poolIndex, IntPredicate isSelected) {
         Pool pool = pools.get(poolIndex);
         int[] inside = Arrays.stream(pool.variables).filter(isSelected).toArray();
-        int[] outside = Arrays.stream(pool.variables).filter(isSelected.negate()).toArray();
+        int[] outside =
+                Arrays.stream(pool.variables).filter(isSelected.negate()).toArray();
         List<Family> parts = new ArrayList<>();
         for (int insideCount = pool.count; insideCount >= 0; insideCount--) {
             List<Pool> divided = new ArrayList<>(pools);

@@ -58,10 +58,13 @@ final class FamilyCodec {
         return new Family(
                 message.getClassesCount() == 0
                         ? ClassSets.NONE
-                        : message.getClassesList().stream().mapToLong(Long::longValue).toArray(),
+                        : message.getClassesList().stream()
+                                .mapToLong(Long::longValue)
+                                .toArray(),
                 new IntArrayList(message.getInjectedList()).toIntArray(),
                 message.getPoolsList().stream()
-                        .map(pool -> new Family.Pool(new IntArrayList(pool.getVariablesList()).toIntArray(), pool.getCount()))
+                        .map(pool -> new Family.Pool(
+                                new IntArrayList(pool.getVariablesList()).toIntArray(), pool.getCount()))
                         .toList(),
                 message.getRegionsList().stream()
                         .map(region -> new Family.Region(trees.get(region.getTreeIndex()), region.getCount()))

@@ -45,17 +45,15 @@ final class FamilyDivider {
                 return List.of();
             } else if (!analysis.closeUnreachedCounters()) {
                 Runs target = analysis.findSimplestFailure();
-                ExcessModule module = analysis.findModule(target);
-                if (module == null) {
-                    module = ExcessModule.findModule(analysis, target);
-                    if (module != null) {
-                        analysis.addModule(module);
-                        continue;
-                    }
+                if (addModule()) {
+                    continue;
                 }
-                List<Family> parts = module == null ? null : module.splitFamily(family);
-                if (parts != null) {
-                    return parts;
+                for (Runs runs : failing) {
+                    ExcessModule module = analysis.findModule(runs);
+                    List<Family> parts = module == null ? null : module.splitFamily(family);
+                    if (parts != null) {
+                        return parts;
+                    }
                 }
                 Blame blame = new Blame(meter, family.classes()).addRuns(target, Preference.FEWEST_ASSUMPTIONS);
                 if (!analysis.narrowTests(blame.counters)
@@ -65,6 +63,18 @@ final class FamilyDivider {
                 }
             }
         }
+    }
+
+    /** Returns whether it has found a further module for one of the failing runs. */
+    private boolean addModule() {
+        for (Runs runs : failing) {
+            ExcessModule module = analysis.findModule(runs) == null ? ExcessModule.findModule(analysis, runs) : null;
+            if (module != null) {
+                analysis.addModule(module);
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<Family> divideByTarget(Runs target, Blame blame) {
@@ -237,7 +247,8 @@ final class FamilyDivider {
                 ? family.splitRegion(largest, half)
                 : List.of(family.withFaults(
                         largest,
-                        PathTree.ofFaults(collectFaults(failing, largest, Counts.NONE).keySet())));
+                        PathTree.ofFaults(
+                                collectFaults(failing, largest, Counts.NONE).keySet())));
     }
 
     private List<Family> splitBlindly() {
@@ -291,7 +302,9 @@ final class FamilyDivider {
         if (parts != null) {
             return parts;
         }
-        return gap.reached().isEmpty() ? splitByDifferences(failing) : family.splitRegion(gap.regionIndex(), gap.reached());
+        return gap.reached().isEmpty()
+                ? splitByDifferences(failing)
+                : family.splitRegion(gap.regionIndex(), gap.reached());
     }
 
     /** Divides a failing family so that the runs {@code differences} become more uniform. */

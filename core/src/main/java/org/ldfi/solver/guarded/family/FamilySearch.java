@@ -94,7 +94,8 @@ public final class FamilySearch {
             parts = new FamilyDivider(analysis, known, listener).divideFamily();
             hint = analysis.getHint();
         } catch (Evaluator.TooWideException exception) {
-            Blame blame = new Blame(meter, family.classes()).addRuns(exception.runs, Blame.Preference.FEWEST_ASSUMPTIONS);
+            Blame blame =
+                    new Blame(meter, family.classes()).addRuns(exception.runs, Blame.Preference.FEWEST_ASSUMPTIONS);
             parts = PoolSplits.splitByBlame(family, blame);
             parts = parts == null ? PoolSplits.halveLargest(family) : parts;
         }

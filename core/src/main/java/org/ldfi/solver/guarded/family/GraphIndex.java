@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -48,6 +49,9 @@ public final class GraphIndex {
 
     /** By counter index, the least threshold of a test that is not final. */
     final int[] timedThresholds;
+
+    /** By counter index, the greatest threshold above 1 of a final test, which usually fails a run. It is a guess. */
+    final int[] excessCounts;
 
     /** By variable, the classes for which an attribute test is true, and those for which it is false. */
     final long[][] trueClasses;
@@ -90,7 +94,15 @@ public final class GraphIndex {
         attributeVariables = IntStream.range(0, variables.size())
                 .filter(variable -> trueClasses[variable] != null)
                 .toArray();
-        timedThresholds = graph.getCounters().stream().mapToInt(Counter::getMinTimedThreshold).toArray();
+        timedThresholds = graph.getCounters().stream()
+                .mapToInt(Counter::getMinTimedThreshold)
+                .toArray();
+        excessCounts = new int[timedThresholds.length];
+        Arrays.fill(excessCounts, Integer.MAX_VALUE);
+        graph.getCounterTests().stream()
+                .filter(test -> test.isFinal && test.atLeast > 1)
+                .sorted(Comparator.comparingInt(test -> test.atLeast))
+                .forEach(test -> excessCounts[test.counter.index] = test.atLeast);
         Scope root = new Scope(
                 Set.of(graph.getRoot()),
                 filter.createCursor(FaultKind.DROP_REQUEST),

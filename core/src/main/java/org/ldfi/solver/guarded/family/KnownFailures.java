@@ -5,12 +5,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.model.FaultSet;
@@ -73,7 +73,9 @@ public final class KnownFailures {
 
     /** Returns the family without the classes for which each of its sets holds a known one, as far as its lists show. */
     Family removeFailingClasses(Family family) {
-        return family.isEmpty() ? family : family.withClasses(removeFailingClasses(family.listFactors(), family.classes()));
+        return family.isEmpty()
+                ? family
+                : family.withClasses(removeFailingClasses(family.listFactors(), family.classes()));
     }
 
     /**

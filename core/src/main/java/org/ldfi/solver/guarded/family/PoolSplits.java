@@ -64,7 +64,8 @@ final class PoolSplits {
         BitSet dealt = new BitSet();
         BitSet selected = new BitSet();
         int dealtCount = 0;
-        for (int[] variables : List.of(blamed, blamed.length == 1 && members.length <= MAX_PEELED_SIZE ? blamed : members)) {
+        for (int[] variables :
+                List.of(blamed, blamed.length == 1 && members.length <= MAX_PEELED_SIZE ? blamed : members)) {
             for (int variable : variables) {
                 if (!dealt.get(variable)) {
                     dealt.set(variable);

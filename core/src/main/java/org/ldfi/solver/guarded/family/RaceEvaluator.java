@@ -112,7 +112,8 @@ final class RaceEvaluator {
             for (Started winner : started) {
                 // The last branch starts only if those with smaller offsets have not ended the race by then.
                 boolean mayEndAtStart = winner.branch.offsetMs() == lastOffsetMs;
-                long fromMs = Math.max(Math.max(earliestMs, winner.getMinEndMs()), lastOffsetMs + (mayEndAtStart ? 0 : 1));
+                long fromMs =
+                        Math.max(Math.max(earliestMs, winner.getMinEndMs()), lastOffsetMs + (mayEndAtStart ? 0 : 1));
                 long toMs = Math.min(latestMs, winner.getMaxEndMs());
                 if (winner.rank >= 0 && fromMs <= toMs) {
                     finishWonRace(winner, fromMs, toMs);

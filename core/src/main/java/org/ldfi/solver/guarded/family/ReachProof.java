@@ -1,8 +1,8 @@
 package org.ldfi.solver.guarded.family;
 
 import it.unimi.dsi.fastutil.objects.Reference2ObjectOpenHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
@@ -35,14 +35,18 @@ final class ReachProof {
         while (provedMask != family.getFullMask()) {
             Gap gap = null;
             int startMask = provedMask;
-            for (int region = 0; region < family.regions().size() && !(narrowsTests && provedMask != startMask); region++) {
+            for (int region = 0;
+                    region < family.regions().size() && !(narrowsTests && provedMask != startMask);
+                    region++) {
                 if (Family.getCount(provedMask, region) == 0) {
                     int requiredMask = provedMask;
                     int testedMask = provedMask + Family.getUnitMask(region);
                     IntPredicate isMissing = mask -> (mask & testedMask) == requiredMask;
                     List<Runs> missing = narrowsTests
                             ? listNarrowedRuns(evaluator, family, isMissing)
-                            : allRuns.stream().filter(runs -> isMissing.test(runs.mask)).toList();
+                            : allRuns.stream()
+                                    .filter(runs -> isMissing.test(runs.mask))
+                                    .toList();
                     PathTree reached = findReached(family, missing, region);
                     if (reached.size == family.getFaults(region).size) {
                         provedMask = testedMask;

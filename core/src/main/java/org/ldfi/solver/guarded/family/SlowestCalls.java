@@ -92,7 +92,8 @@ final class SlowestCalls {
                     name, left.mayBeAbsent || right.mayBeAbsent, Math.min(left.minMs, right.minMs), maxMs, childName);
         }
         boolean hasNames = !left.childName.equals(VARIOUS) && !right.childName.equals(VARIOUS);
-        int order = pair.operator == Runs.Operator.SEQUENCE ? -1 : hasNames ? left.childName.compareTo(right.childName) : 0;
+        int order =
+                pair.operator == Runs.Operator.SEQUENCE ? -1 : hasNames ? left.childName.compareTo(right.childName) : 0;
         if (isSlower(left, right, order < 0)) {
             return left;
         } else if (isSlower(right, left, order > 0)) {

@@ -52,7 +52,12 @@ final class TestOrder extends Descent<TestOrder.Outside> {
 
     /** Returns a subset of {@code testResults}, given {@code roots} that were evaluated with them and cover all real runs. */
     static PathTree narrowResults(
-            WorkMeter meter, List<Runs> roots, long[] classes, Counter counter, PathTree testResults, int maxVisitCount) {
+            WorkMeter meter,
+            List<Runs> roots,
+            long[] classes,
+            Counter counter,
+            PathTree testResults,
+            int maxVisitCount) {
         TestOrder order = new TestOrder(meter, counter, classes, maxVisitCount);
         for (Runs root : roots) {
             if (order.hasTest(root)) {
@@ -130,7 +135,9 @@ final class TestOrder extends Descent<TestOrder.Outside> {
 
     private void visitSpan(Span span, AttemptPath path, Outside outside) {
         if (span.child instanceof Child.CounterTest test && test.counter == counter) {
-            int bits = (isReachedBeforeStart(outside.earliestMs, Math.min(limit, test.atLeast)) ? Evaluator.MAY_BE_TRUE : 0)
+            int bits = (isReachedBeforeStart(outside.earliestMs, Math.min(limit, test.atLeast))
+                            ? Evaluator.MAY_BE_TRUE
+                            : 0)
                     | (isReachedBeforeStart(outside.latestMs, test.atLeast) ? 0 : Evaluator.MAY_BE_FALSE);
             possibleResults.addBits(path.getChild(GraphIndex.getTestName(test)), bits, bits);
         }

@@ -3,4 +3,3 @@
  * outcomes may differ. docs/solver-internals.md maps the method to these classes.
  */
 package org.ldfi.solver.guarded.family;
-
