@@ -79,7 +79,7 @@ final class EvidenceBuilder {
                 "",
                 "",
                 request.method(),
-                Secrets.maskSecrets(request.target()),
+                Secrets.maskCredentials(Secrets.maskSecrets(request.target())),
                 formatBody(request.body().toByteArray()),
                 Objects.requireNonNullElse(response.error(), Integer.toString(response.status())),
                 formatBody(response.body()));
@@ -91,7 +91,7 @@ final class EvidenceBuilder {
         String text = Secrets.maskSecrets(new String(body, 0, byteCount, StandardCharsets.UTF_8));
         int length = Math.min(
                 MAX_BODY_LENGTH, text.length() - (byteCount < body.length ? Secrets.getMaxEncodedLength() : 0));
-        return length == text.length() ? text : text.substring(0, Math.max(0, length)) + "...";
+        return Secrets.maskCredentials(text.substring(0, Math.max(0, length))) + (length == text.length() ? "" : "...");
     }
 
     private static List<Exchange> listExchanges(Observation run) {
@@ -105,7 +105,7 @@ final class EvidenceBuilder {
         String[] segments = call.callName().split("\\.", -1);
         String method = segments[target.isEmpty() ? segments.length - 1 : 1].toUpperCase(Locale.ROOT);
         String caller = call.callerInstance() == null ? "a service" : Call.getService(call.callerInstance());
-        return new Exchange(call.path(), caller, method, target, "", call.result(), "");
+        return new Exchange(call.path(), caller, method, Secrets.maskCredentials(target), "", call.result(), "");
     }
 
     /** Returns the injection points that {@code run} reached. */

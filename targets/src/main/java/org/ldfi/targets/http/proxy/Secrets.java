@@ -22,6 +22,11 @@ public final class Secrets {
     private static final ConcurrentSkipListMap<String, Secret> SECRETS_BY_TEXT = new ConcurrentSkipListMap<>(
             Comparator.comparingInt(String::length).reversed().thenComparing(Comparator.naturalOrder()));
 
+    /** The value of a JSON member or of a form or query parameter that is named like a credential, or a JSON Web Token. */
+    private static final Pattern CREDENTIAL = Pattern.compile(
+            "(?i)((?:token|secret|passw(?:or)?d|authorization|credential|api[-_]?key|session[-_]?(?:id|key)?|cookie|jwt|signature)s?"
+                    + "(?:\"\\s*+:\\s*+\"|=))(?:(?<=\")(?:[^\"\\\\]++|\\\\.)++|(?<==)[^&;\\s\"]++)|\\beyJ[\\w-]++\\.[\\w.-]*+");
+
     private record Secret(Pattern pattern, String placeholder) {}
 
     private Secrets() {}
@@ -42,6 +47,11 @@ public final class Secrets {
             masked = secret.pattern().matcher(masked).replaceAll(Matcher.quoteReplacement(secret.placeholder()));
         }
         return masked;
+    }
+
+    /** Hides what looks like a credential in a message's target or body, such as the token that a login returns. */
+    public static String maskCredentials(String text) {
+        return CREDENTIAL.matcher(text).replaceAll("$1***");
     }
 
     /** Returns the masked end of {@code text}: from {@code startIndex}, or from the end of a value that covers that index. */

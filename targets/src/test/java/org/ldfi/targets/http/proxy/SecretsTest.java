@@ -12,6 +12,14 @@ import tools.jackson.databind.json.JsonMapper;
 
 class SecretsTest {
     @Test
+    void credentialsThatNoVariableNamesAreMaskedInMessages() {
+        assertThat(Secrets.maskCredentials("{\"accessToken\": \"a\\\"b\", \"order\": \"17\", \"password\":\"cut of"))
+                .isEqualTo("{\"accessToken\": \"***\", \"order\": \"17\", \"password\":\"***");
+        assertThat(Secrets.maskCredentials("/pay?api_key=k1&amount=3 eyJhbGci.eyJzdWIi.c2ln"))
+                .isEqualTo("/pay?api_key=***&amount=3 ***");
+    }
+
+    @Test
     void valueIsMaskedPlainEscapedAndWhereverAnExcerptStarts() {
         Random random = new Random(1);
         for (int index = 0; index < 20; index++) {
