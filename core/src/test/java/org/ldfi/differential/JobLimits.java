@@ -15,7 +15,9 @@ public enum JobLimits {
     /** No search uses the bounds, and the work limit is tiny. */
     ENUMERATION,
     /** The bounds compete with enumeration from the start, and the work limit is tiny. */
-    PORTFOLIO;
+    PORTFOLIO,
+    /** The bounds fail their trial, so that listings gather the witnesses of a target without probes. Rechecks split early. */
+    LISTINGS;
 
     private static final int WORK_LIMIT_DIVISOR = 100;
     private static final int WORK_PER_SET_FACTOR = 10;
@@ -37,7 +39,10 @@ public enum JobLimits {
         if (this == PORTFOLIO) {
             job.setMinPortfolioTestCount(0);
         }
-        if (this != ALWAYS_BOUNDS) {
+        if (this == LISTINGS) {
+            job.setMaxTrialWork(Math.min(1, job.getMaxTrialWork()));
+        }
+        if (this == LISTINGS ? job.getRechecks() : this != ALWAYS_BOUNDS) {
             job.setWorkLimit(job.getWorkLimit() / WORK_LIMIT_DIVISOR);
         }
         return new Task.Solve(

@@ -1,5 +1,6 @@
 package org.ldfi.report.compare;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -68,13 +69,15 @@ public final class WarmStart {
         if (!hasProbe.get()) {
             return options.withWarmStart(List.copyOf(experiments), List.of());
         }
-        // With the probes the search needs none of the other experiments, so repeating those would only add cost.
+        // With the probes the search needs none of the other experiments. The packs of a baseline that had idle workers
+        // show the handlers that run only under faults, which can then be probed a round sooner.
+        List<Experiment> packs = experiments.stream().filter(each -> each.faults().size() > options.maxFaults()).toList();
         SearchOptions earlier = baseline.readManifest().options();
         List<ByteString> plans = SearchWorker.extractProbePlans(
                 earlier,
                 baseline.readLineageDeltas(),
                 index -> findIndex.applyAsInt(earlier.requests().get(index)));
-        return options.withWarmStart(List.copyOf(failingOrFaultFree), plans);
+        return options.withWarmStart(Stream.concat(failingOrFaultFree.stream(), packs.stream()).toList(), plans);
     }
 
     /** Returns the experiments of the last cold start in the chain of baselines that ends here, or 0 if it is unknown. */

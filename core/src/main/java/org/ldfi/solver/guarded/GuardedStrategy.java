@@ -103,13 +103,14 @@ public final class GuardedStrategy implements Strategy {
                             new Experiment(seed, options.requests().get(requests.nextSetBit(0)), FaultSet.EMPTY))
                     .forEach(experiment -> runs.requestRun(new Run(experiment, Purpose.CANDIDATE, 0)));
         }
-        for (Experiment guess : options.warmStart()) {
+        runs.setMaxCount(planner.getFirstWaveSize());
+        List<Experiment> guesses = new ArrayList<>(options.warmStart());
+        // The first packs show the most. A small set is a finding or a late witness, and its result is needed again.
+        guesses.sort(Comparator.comparing(guess -> guess.faults().size() > options.maxFaults()));
+        for (Experiment guess : guesses) {
             boolean isPack = guess.faults().size() > options.maxFaults();
             if (!isPack || options.packing() != SearchOptions.Packing.OFF) {
-                runs.requestRun(new Run(
-                        guess,
-                        isPack ? Purpose.PACK : Purpose.CANDIDATE,
-                        guess.faults().size()));
+                runs.offerRun(new Run(guess, isPack ? Purpose.PACK : Purpose.CANDIDATE, guess.faults().size()));
             }
         }
     }
@@ -252,8 +253,12 @@ public final class GuardedStrategy implements Strategy {
             }
         } else {
             gatheredSize = planner.chooseGatheredSize(nextSize);
-            if (determinedSize < gatheredSize) {
-                askForRuns(new Question.Gather(gatheredSize));
+            if (determinedSize < 0 && gatheredSize > 0) {
+                // A request class that takes an unseen branch without any fault may reveal whole subtrees, so it goes first.
+                state = state.moveTo(RoundState.LISTING);
+                askQuestion(new Question.Listing(0, listingsBySize.get(0)), false);
+            } else if (determinedSize < gatheredSize) {
+                askForRuns(new Question.Gather(gatheredSize, witnesses));
             }
         }
         completeNextSize();
@@ -287,7 +292,7 @@ public final class GuardedStrategy implements Strategy {
             repeatShortAudit(size);
             askForAudits(size);
             askQuestion(new Question.Enumerate(size, true, true, listingsBySize.get(size)), false);
-        } else if (size < gatheredSize && !planner.shouldList(size) && (size == 0 || !expectsProbes)) {
+        } else if (size < gatheredSize && size > 0 && !planner.shouldList(size) && !expectsProbes) {
             askQuestion(new Question.Prove(size), false);
         }
     }
@@ -324,7 +329,7 @@ public final class GuardedStrategy implements Strategy {
         } else if (question instanceof Question.Plan) {
             finishGathering();
         } else if (question instanceof Question.Gather) {
-            candidateCount = batch.getCandidateCount();
+            candidateCount += batch.getCandidateCount();
             finishGathering();
             if (candidateCount == 0) {
                 markDetermined(question.size());
@@ -374,6 +379,8 @@ public final class GuardedStrategy implements Strategy {
         }
         if (isOpen(Question.Listing.class::isInstance)) {
             return;
+        } else if (!planner.shouldList(size)) {
+            askForRuns(new Question.Gather(gatheredSize, witnesses));
         } else if (planner.extendListing(gatheredSize, witnesses.size())) {
             askQuestion(new Question.Listing(++gatheredSize, null), false);
         } else if (candidateCount > 0 && planner.shouldPack()) {

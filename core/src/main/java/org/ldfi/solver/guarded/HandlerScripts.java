@@ -28,9 +28,6 @@ final class HandlerScripts {
     /** A call whose retries all time out takes this many timeouts, at a guess. */
     private static final int ATTEMPTS_PER_CALL = 3;
 
-    /** Unobserved retries with a longer timeout are not dropped. Refusing them shows the same chain at no cost. */
-    static final long MAX_SPECULATIVE_TIMEOUT_MS = 1000;
-
     private final Workspace workspace;
     private final ProbePlan.Handler.Builder header = ProbePlan.Handler.newBuilder();
     private final Set<ProbePlan.Script> scripts = new LinkedHashSet<>();
@@ -153,7 +150,7 @@ final class HandlerScripts {
             script.addAttemptStubs(stub);
             // Retries that nobody has seen get the same answer, which shows a whole chain of them in one round.
             if (lastAttempts.get(Invocation.getCallName(name)) == attempt.rpc()
-                    && (stub.hasResult() || attempt.rpc().kind.timeoutMs() <= MAX_SPECULATIVE_TIMEOUT_MS)) {
+                    && (stub.hasResult() || attempt.rpc().kind.timeoutMs() <= RetrySpeculation.MAX_TIMEOUT_MS)) {
                 script.addCallStubs(stub.toBuilder().setName(Invocation.getCallName(name)));
             }
         } else if (witness instanceof Witness.Assumption choice && choice.test() instanceof Child.CounterTest test) {

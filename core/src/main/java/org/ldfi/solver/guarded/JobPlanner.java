@@ -226,6 +226,13 @@ final class JobPlanner {
         return waveSize;
     }
 
+    /** A second wave of an earlier campaign's experiments would show less than one that is planned from the first. */
+    int getFirstWaveSize() {
+        return options.workerCount() >= PACKS_PER_ROUND && options.packing() != SearchOptions.Packing.OFF
+                ? (int) (WAVE_SHARE * options.workerCount())
+                : Integer.MAX_VALUE;
+    }
+
     JobBatch openBatch(Question question) {
         Job.Builder template = Job.newBuilder()
                 .setSize(question.size())
@@ -247,7 +254,7 @@ final class JobPlanner {
                                     : (options.auditCount() + 9) / 10);
         } else if (question instanceof Question.Prove) {
             partCount = question.size() <= 1 ? 1 : partCount;
-            limitSearches(template.setKind(JobKind.PROVE).setEnumerates(question.size() == 0));
+            limitSearches(template.setKind(JobKind.PROVE));
         } else if (question instanceof Question.Listing listing) {
             template.setKind(JobKind.GATHER).setEnumerates(true).setListsSets(true);
             if (shouldPack()) {
@@ -256,13 +263,12 @@ final class JobPlanner {
             partCount =
                     listing.previous() == null ? 1 : listing.previous().addRechecks(template, options.workerCount());
         } else if (question instanceof Question.Plan plan) {
-            Packing.Builder packing = planPacking(partCount).setPacksOnly(!isRoundExpensive());
-            plan.witnesses().writeTo(packing);
+            Packing.Builder packing = planPacking(partCount, plan.witnesses()).setPacksOnly(!isRoundExpensive());
             template.setKind(JobKind.GATHER).setPlansOnly(true).setPacking(packing);
-        } else {
+        } else if (question instanceof Question.Gather gather) {
             limitSearches(template.setKind(JobKind.GATHER));
             if (shouldPack()) {
-                template.setPacking(planPacking(partCount)).setUsesProbes(shouldProbe());
+                template.setPacking(planPacking(partCount, gather.witnesses())).setUsesProbes(shouldProbe());
             }
         }
         return new JobBatch(context, options.workerCount(), template.build(), partCount, false);
@@ -293,11 +299,11 @@ final class JobPlanner {
         return Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
     }
 
-    private Packing.Builder planPacking(int partCount) {
+    private Packing.Builder planPacking(int partCount, ListedWitnesses witnesses) {
         boolean fillsOneWave = waveSize < Integer.MAX_VALUE;
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
         int spreadCount = savesRounds ? waveSize - Math.min(lastDeferredCount, waveSize / 2) : PACKS_PER_ROUND;
-        return Packing.newBuilder()
+        return witnesses.createPacking()
                 .setPackCount(spreadCount / partCount)
                 .setMinWitnessCount(savesRounds ? 1 : MIN_WITNESSES_PER_PACK)
                 .setMaxPackCount(fillsOneWave ? waveSize / partCount : Integer.MAX_VALUE)

@@ -43,8 +43,8 @@ final class ListedWitnesses {
         return witnesses.size();
     }
 
-    void writeTo(Packing.Builder packing) {
-        packing.addAllWitnessFaultIds(faultIds.getValues()).addAllWitnesses(witnesses);
+    Packing.Builder createPacking() {
+        return Packing.newBuilder().addAllWitnessFaultIds(faultIds.getValues()).addAllWitnesses(witnesses);
     }
 
     /** Adds the job's part of its witnesses to {@code candidates}, and marks the hypotheses of the other parts. */

@@ -48,8 +48,12 @@ final class Packer {
     /** The rejections after which a pack counts as full. */
     private static final int MAX_REJECTIONS = 100;
 
+    /** A round waits for its slowest run, so a pack may take only this much longer than the fault-free run or its first witness. */
+    private static final long MAX_ADDED_MS = 2500;
+
     private final Workspace workspace;
     private final float maxSpanCount;
+    private final long faultFreeMs;
     private final List<Pack> packs = new ArrayList<>();
 
     /** The candidates in the order in which they start packs, and in that in which they join one. */
@@ -75,6 +79,7 @@ final class Packer {
         workspace.scenario.replaceInjected(IntList.of());
         packRun = workspace.predictRun(0);
         maxSpanCount = MAX_SPAN_GROWTH * packRun.spanCount;
+        faultFreeMs = packRun.isEnded() ? packRun.durationMs : 0;
     }
 
     /** Adds the runs of {@code candidates} to {@code answer}, packed as the job says. Those that do not fit wait for the next round. */
@@ -139,8 +144,7 @@ final class Packer {
         Collections.shuffle(seeds, new Random(job.getRandomSeed()));
         joiners.addAll(seeds);
         // A handler near the entry runs once in a pack, so its hypotheses need the most packs.
-        seeds.sort(
-                Comparator.comparingInt(candidate -> candidate.target().rule().getDepth()));
+        seeds.sort(Comparator.comparingInt(candidate -> candidate.faults().isEmpty() ? -1 : candidate.target().rule().getDepth()));
         // A fault cannot change what precedes it.
         joiners.sort(Comparator.comparingLong(candidate -> candidate.target().timeMs()));
         Packing packing = job.getPacking();
@@ -241,7 +245,7 @@ final class Packer {
         IntList added = faults.subList(pack.faults.size(), faults.size());
         added.forEach(fault -> workspace.scenario.setInjected(fault, true));
         Derivation run = workspace.predictRun(pack.classIndex);
-        boolean fits = run.spanCount <= maxSpanCount && reachesClaims(run, pack, candidate);
+        boolean fits = run.spanCount <= maxSpanCount && run.durationMs <= Math.max(packRun.durationMs, faultFreeMs + MAX_ADDED_MS) && reachesClaims(run, pack, candidate);
         if (fits) {
             pack.faults = faults;
             pack.size = Math.min(pack.size, candidate.faults().size());

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface Question {
     int size();
 
-    /** Which runs observe the hypotheses that the bounds allow? If it finds none, the size is determined. */
-    record Gather(int size) implements Question {}
+    /** Which runs observe the hypotheses that the bounds allow, those of {@code witnesses} first? If it finds none, the size is determined. */
+    record Gather(int size, ListedWitnesses witnesses) implements Question {}
 
     /**
      * Which sets reach a hypothesis, and which of exactly this size fail? It uses no bounds. If it finds no witness, the

@@ -22,13 +22,15 @@ import org.ldfi.solver.guarded.proto.Job;
  * which would take a round for each. A fault on an attempt that is never made has no effect.
  */
 final class RetrySpeculation {
+    /** A round waits for its slowest run. Retries with a longer timeout are shown by crashes, which take no time. */
+    static final long MAX_TIMEOUT_MS = 1000;
+
     private static final Pattern NUMBERED_NAME = Pattern.compile("(.*@)([0-9]{1,6})", Pattern.DOTALL);
 
     private final Workspace workspace;
     private final Predicate<Fault> isInScope;
     private final Packer.Pack pack;
     private final int lastNumber;
-    private final long maxTimeoutMs;
     private final List<Fault> faults = new ArrayList<>();
 
     private RetrySpeculation(Workspace workspace, Packer.Pack pack, Job job) {
@@ -36,7 +38,6 @@ final class RetrySpeculation {
         this.pack = pack;
         // The attempt after the last that the job's faults can drop shows how the call fails.
         lastNumber = job.getSize() + 1;
-        maxTimeoutMs = job.getUsesProbes() ? HandlerScripts.MAX_SPECULATIVE_TIMEOUT_MS : Long.MAX_VALUE;
         isInScope = workspace.options.filter().toPredicate();
     }
 
@@ -66,7 +67,7 @@ final class RetrySpeculation {
 
     private void addRetries(Rule handler, Child.Rpc attempt, Site site) {
         Matcher name = NUMBERED_NAME.matcher(attempt.spec.name());
-        if (!name.matches() || attempt.kind.timeoutMs() > maxTimeoutMs) {
+        if (!name.matches() || attempt.kind.timeoutMs() > MAX_TIMEOUT_MS) {
             return;
         }
         Set<String> knownNames = new HashSet<>();

@@ -53,7 +53,7 @@ final class WitnessSearch {
             probes.planProbes(witnessPaths.getProposals(), answer);
             // A probe shows a new result to one handler in each round. Real faults show it to all callers at once.
             boolean witnessesProbed = job.getPacking().getSpeculates()
-                    && workspace.options.warmProbes().isEmpty();
+                   ;
             new WitnessPlanner(workspace, job, witnessPaths)
                     .planWitnesses(
                             candidates,
