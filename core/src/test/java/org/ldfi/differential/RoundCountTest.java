@@ -25,12 +25,12 @@ class RoundCountTest {
 
     @Test
     void targetWithoutProbesTakesFewBatches() throws InterruptedException {
-        assertThat(runCampaign(createSearch(), emulator::run).batchCount()).isLessThanOrEqualTo(7);
+        assertThat(runCampaign(createSearch(3), emulator::run).batchCount()).isLessThanOrEqualTo(7);
     }
 
     @Test
     void probesOfALoneCampaignAreShort() throws InterruptedException {
-        ParallelCampaign.Statistics statistics = runCampaign(createSearch(), emulator);
+        ParallelCampaign.Statistics statistics = runCampaign(createSearch(3), emulator);
 
         assertThat(statistics.batchCount()).isLessThanOrEqualTo(5);
         assertThat(statistics.batchMs()).isLessThan(statistics.batchCount() * (ExperimentPrice.FULL_DELAY_MS + 4000));
@@ -38,7 +38,7 @@ class RoundCountTest {
 
     @Test
     void campaignUnderLoadRunsNoPackBesideItsProbes() throws InterruptedException {
-        Search search = createSearch();
+        Search search = createSearch(3);
         search.setWorkerShare(WORKER_COUNT / 20);
 
         runCampaign(search, emulator);
@@ -50,18 +50,20 @@ class RoundCountTest {
     /** The sets that lose their evidence share a few hypotheses, and each of them must run. */
     @Test
     void listingsRunAllSetsThatLoseEvidenceInFewRounds() {
-        Search search = createSearch();
+        Search search = createSearch(2);
         Target target = emulator::run;
 
-        new SimulatedCampaign(search, () -> target, 1).setJobLimits(JobLimits.LISTINGS).runToEnd(unused -> {});
+        new SimulatedCampaign(search, () -> target, 1)
+                .setJobLimits(JobLimits.LISTINGS)
+                .runToEnd(unused -> {});
 
         assertExpectedAnswer(search);
-        assertThat(search.getProgress().roundCount()).isLessThanOrEqualTo(14);
+        assertThat(search.getProgress().roundCount()).isLessThanOrEqualTo(8);
     }
 
-    private Search createSearch() {
+    private Search createSearch(int maxFaults) {
         return new Search(
-                new OptionsBuilder(mesh.requests(), 3)
+                new OptionsBuilder(mesh.requests(), maxFaults)
                         .setPacking(SearchOptions.Packing.AUTO)
                         .setWorkerCount(WORKER_COUNT)
                         .setAuditCount(AUDIT_COUNT)
@@ -70,7 +72,8 @@ class RoundCountTest {
     }
 
     private static ParallelCampaign.Statistics runCampaign(Search search, Target target) throws InterruptedException {
-        ParallelCampaign.Statistics statistics = new ParallelCampaign(search, () -> target, ExperimentPrice.FULL_DELAY_MS)
+        ParallelCampaign.Statistics statistics = new ParallelCampaign(
+                        search, () -> target, ExperimentPrice.FULL_DELAY_MS)
                 .runToEnd(ParallelCampaign.Schedule.LOCK_STEP, 2, unused -> {});
         assertExpectedAnswer(search);
         return statistics;
@@ -80,11 +83,16 @@ class RoundCountTest {
         assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
         assertThat(search.getNotices()).isEqualTo(List.of());
         assertThat(search.streamFailingSets(1, 0).map(FailingSet::faults).toList())
-                .isEqualTo(ExampleFiles.readExpectedSets(MESH_NAME, 3));
+                .isEqualTo(ExampleFiles.readExpectedSets(MESH_NAME, 3).stream()
+                        .filter(faults -> faults.size() <= search.getOptions().maxFaults())
+                        .toList());
         assertThat(countExperiments(search, Purpose.AUDIT)).isGreaterThanOrEqualTo(AUDIT_COUNT);
     }
 
     private static long countExperiments(Search search, Purpose purpose) {
-        return search.streamExperiments(0).map(CountedExperiment::purpose).filter(purpose::equals).count();
+        return search.streamExperiments(0)
+                .map(CountedExperiment::purpose)
+                .filter(purpose::equals)
+                .count();
     }
 }

@@ -1,6 +1,5 @@
 package org.ldfi.report.compare;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Outcome;
@@ -71,13 +71,16 @@ public final class WarmStart {
         }
         // With the probes the search needs none of the other experiments. The packs of a baseline that had idle workers
         // show the handlers that run only under faults, which can then be probed a round sooner.
-        List<Experiment> packs = experiments.stream().filter(each -> each.faults().size() > options.maxFaults()).toList();
+        List<Experiment> packs = experiments.stream()
+                .filter(each -> each.faults().size() > options.maxFaults())
+                .toList();
         SearchOptions earlier = baseline.readManifest().options();
         List<ByteString> plans = SearchWorker.extractProbePlans(
                 earlier,
                 baseline.readLineageDeltas(),
                 index -> findIndex.applyAsInt(earlier.requests().get(index)));
-        return options.withWarmStart(Stream.concat(failingOrFaultFree.stream(), packs.stream()).toList(), plans);
+        return options.withWarmStart(
+                Stream.concat(failingOrFaultFree.stream(), packs.stream()).toList(), plans);
     }
 
     /** Returns the experiments of the last cold start in the chain of baselines that ends here, or 0 if it is unknown. */

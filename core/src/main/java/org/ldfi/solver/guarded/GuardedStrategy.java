@@ -110,7 +110,10 @@ public final class GuardedStrategy implements Strategy {
         for (Experiment guess : guesses) {
             boolean isPack = guess.faults().size() > options.maxFaults();
             if (!isPack || options.packing() != SearchOptions.Packing.OFF) {
-                runs.offerRun(new Run(guess, isPack ? Purpose.PACK : Purpose.CANDIDATE, guess.faults().size()));
+                runs.offerRun(new Run(
+                        guess,
+                        isPack ? Purpose.PACK : Purpose.CANDIDATE,
+                        guess.faults().size()));
             }
         }
     }
@@ -254,7 +257,8 @@ public final class GuardedStrategy implements Strategy {
         } else {
             gatheredSize = planner.chooseGatheredSize(nextSize);
             if (determinedSize < 0 && gatheredSize > 0) {
-                // A request class that takes an unseen branch without any fault may reveal whole subtrees, so it goes first.
+                // A request class that takes an unseen branch without any fault may reveal whole subtrees, so it goes
+                // first.
                 state = state.moveTo(RoundState.LISTING);
                 askQuestion(new Question.Listing(0, listingsBySize.get(0)), false);
             } else if (determinedSize < gatheredSize) {

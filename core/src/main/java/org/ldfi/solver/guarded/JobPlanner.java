@@ -303,7 +303,8 @@ final class JobPlanner {
         boolean fillsOneWave = waveSize < Integer.MAX_VALUE;
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
         int spreadCount = savesRounds ? waveSize - Math.min(lastDeferredCount, waveSize / 2) : PACKS_PER_ROUND;
-        return witnesses.createPacking()
+        return witnesses
+                .createPacking()
                 .setPackCount(spreadCount / partCount)
                 .setMinWitnessCount(savesRounds ? 1 : MIN_WITNESSES_PER_PACK)
                 .setMaxPackCount(fillsOneWave ? waveSize / partCount : Integer.MAX_VALUE)

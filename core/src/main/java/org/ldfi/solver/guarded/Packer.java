@@ -144,7 +144,8 @@ final class Packer {
         Collections.shuffle(seeds, new Random(job.getRandomSeed()));
         joiners.addAll(seeds);
         // A handler near the entry runs once in a pack, so its hypotheses need the most packs.
-        seeds.sort(Comparator.comparingInt(candidate -> candidate.faults().isEmpty() ? -1 : candidate.target().rule().getDepth()));
+        seeds.sort(Comparator.comparingInt(candidate ->
+                candidate.faults().isEmpty() ? -1 : candidate.target().rule().getDepth()));
         // A fault cannot change what precedes it.
         joiners.sort(Comparator.comparingLong(candidate -> candidate.target().timeMs()));
         Packing packing = job.getPacking();
@@ -245,7 +246,9 @@ final class Packer {
         IntList added = faults.subList(pack.faults.size(), faults.size());
         added.forEach(fault -> workspace.scenario.setInjected(fault, true));
         Derivation run = workspace.predictRun(pack.classIndex);
-        boolean fits = run.spanCount <= maxSpanCount && run.durationMs <= Math.max(packRun.durationMs, faultFreeMs + MAX_ADDED_MS) && reachesClaims(run, pack, candidate);
+        boolean fits = run.spanCount <= maxSpanCount
+                && run.durationMs <= Math.max(packRun.durationMs, faultFreeMs + MAX_ADDED_MS)
+                && reachesClaims(run, pack, candidate);
         if (fits) {
             pack.faults = faults;
             pack.size = Math.min(pack.size, candidate.faults().size());
