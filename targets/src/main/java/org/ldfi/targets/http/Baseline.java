@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
  * @param rotatingServices the services whose replicas take turns, or are chosen at random
  * @param isRandom whether equal runs were followed by different ones
  * @param hasRandomRouting whether that also holds without the runs that had other calls than most, such as a stray retry
+ * @param hasOneShape whether all runs are alike, apart from the replicas that they used
  */
 record Baseline(
         List<Observation> runs,
@@ -28,7 +29,8 @@ record Baseline(
         Set<String> calledServices,
         Set<String> rotatingServices,
         boolean isRandom,
-        boolean hasRandomRouting) {
+        boolean hasRandomRouting,
+        boolean hasOneShape) {
     static Baseline of(List<Observation> runs) {
         Map<SortedMap<String, String>, SortedMap<String, String>> successors = new HashMap<>();
         Map<SortedMap<String, String>, Observation> predecessors = new LinkedHashMap<>();
@@ -64,7 +66,8 @@ record Baseline(
                         .collect(Collectors.toSet()),
                 rotatingServices,
                 isRandom,
-                isRandom && !hasFixedRotation(runs));
+                isRandom && !hasFixedRotation(runs),
+                runs.stream().map(run -> run.getShape(false)).distinct().count() == 1);
     }
 
     private static boolean hasFixedRotation(List<Observation> runs) {
@@ -93,7 +96,7 @@ record Baseline(
 
     /** Returns whether all runs are alike, with or without regard to the replicas that they used. */
     boolean isUniform(boolean hasInstances) {
-        return runs.stream().map(run -> run.getShape(hasInstances)).distinct().count() == 1;
+        return hasOneShape && (!hasInstances || rotatingServices.isEmpty());
     }
 
     /** Returns whether {@code run} differs from some run of the baseline only in the replicas that it used. */

@@ -14,11 +14,8 @@ final class CopyBudget {
     /** The rest is for the campaign's own files, and for a run with more connections than estimated. */
     private static final double MAX_DESCRIPTOR_SHARE = 0.9;
 
-    /** An instance's two ports are reserved, and its proxy listens. */
-    private static final int DESCRIPTORS_PER_INSTANCE = 3;
-
     /** Retries and fallbacks add to the connections that the runs without faults have left open. */
-    private static final double CONNECTION_GROWTH = 1.5;
+    private static final double CONNECTION_GROWTH = 1.1;
 
     private final UnixOperatingSystemMXBean system =
             (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -27,11 +24,12 @@ final class CopyBudget {
     /** {@code firstCopy} is the only one so far, and has served requests without faults. The result is at least 1. */
     int countAffordableCopies(SystemCopy firstCopy, ServicesFile file) {
         int instanceCount = firstCopy.getDeployment().instances().size();
-        long fixedCount = (long) DESCRIPTORS_PER_INSTANCE * instanceCount;
+
+        // Each proxy has a listener, and the rest are mostly connections.
         long connectionCount =
-                Math.max(instanceCount, system.getOpenFileDescriptorCount() - initialDescriptorCount - fixedCount);
+                Math.max(instanceCount, system.getOpenFileDescriptorCount() - initialDescriptorCount - instanceCount);
         // Concurrent runs share their pools, and need them at different times.
-        double descriptorCount = fixedCount + connectionCount * CONNECTION_GROWTH * Math.cbrt(file.concurrency());
+        double descriptorCount = instanceCount + connectionCount * CONNECTION_GROWTH * Math.cbrt(file.concurrency());
         double count =
                 (MAX_DESCRIPTOR_SHARE * system.getMaxFileDescriptorCount() - initialDescriptorCount) / descriptorCount;
         count = Math.min(

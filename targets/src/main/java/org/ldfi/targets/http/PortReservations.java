@@ -6,9 +6,12 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Free TCP ports on loopback that stay free until a child process binds them, and while it restarts. Thread-safe.
@@ -19,7 +22,11 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class PortReservations implements AutoCloseable {
     private static final int FIRST_SERVICE_PORT = EphemeralPorts.readFirstPort() / 2;
 
+    /** The ports of services share a lock in aligned blocks, since a large system would need a descriptor for each of thousands. */
+    private static final int BLOCK_SIZE = 8;
+
     private final List<DatagramSocket> locks = new ArrayList<>();
+    private final Deque<Integer> sparePorts = new ArrayDeque<>();
 
     /** Throws unless a server could listen on {@code address}. */
     public static void checkBindable(InetSocketAddress address) throws IOException {
@@ -38,17 +45,26 @@ public final class PortReservations implements AutoCloseable {
     }
 
     /** Reserves a port for a service or its proxy. */
-    InetSocketAddress reservePort() throws IOException {
-        return toAddress(reservePorts(FIRST_SERVICE_PORT, 2 * FIRST_SERVICE_PORT - 1, 1));
+    synchronized InetSocketAddress reservePort() throws IOException {
+        if (sparePorts.isEmpty()) {
+            int firstPort = reserveRange(FIRST_SERVICE_PORT, 2 * FIRST_SERVICE_PORT - 1, BLOCK_SIZE, BLOCK_SIZE);
+            IntStream.range(firstPort, firstPort + BLOCK_SIZE).forEach(sparePorts::add);
+        }
+        return toAddress(sparePorts.remove());
     }
 
     /** Reserves {@code portCount} consecutive ports from {@code minPort} to {@code maxPort}, and returns the first. */
     public synchronized int reservePorts(int minPort, int maxPort, int portCount) throws IOException {
-        int candidateCount = maxPort - minPort - portCount + 2;
+        return reserveRange(minPort, maxPort, portCount, 1);
+    }
+
+    /** The range starts at a multiple of {@code blockSize} above {@code minPort}, and has one lock for each block. */
+    private int reserveRange(int minPort, int maxPort, int portCount, int blockSize) throws IOException {
+        int candidateCount = (maxPort - minPort - portCount + 1) / blockSize + 1;
         int offset = ThreadLocalRandom.current().nextInt(candidateCount);
         for (int index = 0; index < candidateCount; index++) {
-            int firstPort = minPort + (offset + index) % candidateCount;
-            if (tryLockPorts(firstPort, portCount)) {
+            int firstPort = minPort + (offset + index) % candidateCount * blockSize;
+            if (tryLockPorts(firstPort, portCount, blockSize)) {
                 return firstPort;
             }
         }
@@ -56,11 +72,13 @@ public final class PortReservations implements AutoCloseable {
                 "cannot find " + portCount + " consecutive free ports from " + minPort + " to " + maxPort);
     }
 
-    private boolean tryLockPorts(int firstPort, int portCount) throws IOException {
+    private boolean tryLockPorts(int firstPort, int portCount, int blockSize) throws IOException {
         int previousCount = locks.size();
         try {
             for (int port = firstPort; port < firstPort + portCount; port++) {
-                locks.add(new DatagramSocket(toAddress(port)));
+                if ((port - firstPort) % blockSize == 0) {
+                    locks.add(new DatagramSocket(toAddress(port)));
+                }
                 checkBindable(toAddress(port));
             }
             return true;

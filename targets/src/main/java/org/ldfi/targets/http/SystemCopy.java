@@ -33,6 +33,7 @@ final class SystemCopy implements AutoCloseable {
     private final SystemProcesses processes;
     private final Map<String, ProcessLifetime> lifetimesByInstance = new ConcurrentHashMap<>();
     private final AtomicBoolean hasStarted = new AtomicBoolean();
+    private final AtomicBoolean isClosed = new AtomicBoolean();
     private DirectoryState scratchAtStart = new DirectoryState(Map.of());
     private boolean hasProxies;
     private boolean needsPrepare;
@@ -277,6 +278,9 @@ final class SystemCopy implements AutoCloseable {
 
     @Override
     public void close() {
+        if (isClosed.getAndSet(true)) {
+            return;
+        }
         lifetimesByInstance.values().forEach(ProcessLifetime::markEnded);
         processes.close();
         proxies.close();
