@@ -34,7 +34,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     private final CodePin codePin;
     private final ExperimentJudge judge;
     private final LateWorkWatch watch;
-    private volatile boolean isDeferred;
     private volatile @Nullable String buildId;
     private volatile @Nullable ExperimentJournal journal;
     private volatile Map<Experiment, Boolean> inheritedAnswers = Map.of();
@@ -51,7 +50,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     }
 
     void deferLateWork() {
-        isDeferred = true;
+        bed.isDeferred = true;
     }
 
     @Override
@@ -64,10 +63,12 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                     bed.repeater.repeatExperiments(knowledge);
                 }
                 ExperimentJudge.Answer answer = judge.judgeExperiment(experiment);
-                if (isDeferred || answer.isFinal() || watch.awaitWindow(knowledge, remaining -> {})) {
+                if (bed.isDeferred || answer.isFinal() || watch.awaitWindow(knowledge, remaining -> {})) {
                     // No caller asks for the notices of answers that are not deferred, so they travel with each answer.
                     return completeEvidence(
-                            experiment, answer.evidence(), isDeferred ? List.of() : listNotices(experiment::equals));
+                            experiment,
+                            answer.evidence(),
+                            bed.isDeferred ? List.of() : listNotices(experiment::equals));
                 }
             }
         });

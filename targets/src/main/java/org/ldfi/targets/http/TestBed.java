@@ -46,6 +46,9 @@ final class TestBed implements AutoCloseable {
     final RunExecutor executor;
 
     private final Set<Experiment> experimentsWithExit = ConcurrentHashMap.newKeySet();
+    /** Whether answers are given before their window has passed. */
+    volatile boolean isDeferred;
+
     private Knowledge knowledge = new Knowledge(0);
 
     /** Work on one copy of the system. */
@@ -74,6 +77,10 @@ final class TestBed implements AutoCloseable {
         int version = names.getVersion() + invalidations.getVersion();
         if (knowledge.version != version) {
             knowledge = new Knowledge(version);
+            if (!isDeferred) {
+                // The answers that were given have had their window, and the others are judged again.
+                watches.clearRequirements();
+            }
         }
         return knowledge;
     }
