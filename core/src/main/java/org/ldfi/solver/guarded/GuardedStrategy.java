@@ -411,7 +411,6 @@ public final class GuardedStrategy implements Strategy {
     }
 
     private void finishEnumeration(Question.Enumerate question, JobBatch batch) {
-        planner.recordWinner(batch);
         if (question.size() > enumeratedSize) {
             reportSets(batch);
         }

@@ -28,14 +28,6 @@ final class JobBatch {
     /** The bounds work alone until they have cost this share of the estimate for the perturbation analysis. */
     private static final double EXCLUSIVE_WORK_SHARE = 0.1;
 
-    /** A search with the bounds was costly if it had this much work, and the enumeration had decided this share by its end. */
-    private static final long MIN_COSTLY_WORK = 20_000_000;
-
-    private static final double MIN_COMPETITIVE_SHARE = 0.95;
-
-    /** For larger sizes, the enumeration of the sets with a shared fault then gets this many times the time of the bounds. */
-    private static final int FAVORED_TIME_RATIO = 6;
-
     private final StrategyContext context;
     private final int workerCount;
     private final Job template;
@@ -56,7 +48,6 @@ final class JobBatch {
     private double perturbationWork;
     private int answerCount;
     private boolean searchesSubproblems;
-    private boolean favorsEnumeration;
 
     /** Opens {@code partCount} jobs that divide the rules, or the samples of an audit. */
     JobBatch(StrategyContext context, int workerCount, Job template, int partCount, boolean isFinal) {
@@ -174,15 +165,6 @@ final class JobBatch {
         }
     }
 
-    /** Returns whether the bounds were costly on the sets with a shared fault, in this batch or an earlier one. */
-    boolean isEnumerationFavored() {
-        return favorsEnumeration;
-    }
-
-    void setEnumerationFavored() {
-        favorsEnumeration = true;
-    }
-
     void cancelJobs() {
         trees.forEach(JobTree::cancelJobs);
     }
@@ -199,10 +181,6 @@ final class JobBatch {
     }
 
     private void finishSearch(JobTree winner) {
-        favorsEnumeration |= trees.get(0).getWorkCount() > MIN_COSTLY_WORK
-                && trees.stream()
-                        .anyMatch(tree -> tree.template.getScope() == SetScope.WITH_SHARED_FAULT
-                                && tree.getDecidedShare() > MIN_COMPETITIVE_SHARE);
         cancelJobs();
         trees.clear();
         winner.drainAnswers(answers);
@@ -236,7 +214,7 @@ final class JobBatch {
         long workLimit = template.getWorkLimit() + workCount / (WORK_LIMIT_DIVISOR * workerCount);
         while (searchesSubproblems && countOpenJobs() < maxOpenCount) {
             List<JobTree> ranked = trees.stream()
-                    .sorted(Comparator.comparingLong(this::computeWeightedWork))
+                    .sorted(Comparator.comparingLong(JobTree::estimateAssignedWork))
                     .toList();
             // The search that is ahead gets only idle workers. Its jobs may be far longer than those of the other.
             JobTree next = ranked.stream()
@@ -249,11 +227,6 @@ final class JobBatch {
             }
             next.openPendingJob(workLimit, maxOpenCount - countOpenJobs());
         }
-    }
-
-    private long computeWeightedWork(JobTree tree) {
-        boolean isDisfavored = favorsEnumeration && tree.template.getScope() == SetScope.ALL_SETS;
-        return (isDisfavored ? FAVORED_TIME_RATIO : 1) * tree.estimateAssignedWork();
     }
 
     private int countOpenJobs() {

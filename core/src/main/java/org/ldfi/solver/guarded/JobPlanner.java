@@ -82,7 +82,6 @@ final class JobPlanner {
     private int listedSize;
     private boolean gathersBySize;
     private boolean prefersPortfolio;
-    private boolean favorsEnumeration;
 
     /** The runs of the current wave, or {@link Integer#MAX_VALUE} if a round is not one wave. */
     private int waveSize = Integer.MAX_VALUE;
@@ -101,10 +100,6 @@ final class JobPlanner {
     void recordExperiment(long elapsedMs) {
         experimentCount++;
         totalElapsedMs += elapsedMs;
-    }
-
-    void recordWinner(JobBatch batch) {
-        favorsEnumeration |= batch.isEnumerationFavored();
     }
 
     void recordWave(long requiredCount, int deferredCount) {
@@ -278,11 +273,7 @@ final class JobPlanner {
         int partCount =
                 question.listing() == null ? 1 : question.listing().addRechecks(template, options.workerCount());
         template.setKnowsSmallerSets(question.isNextSize() && question.size() > 0 && question.listing() == null);
-        JobBatch batch = new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
-        if (favorsEnumeration) {
-            batch.setEnumerationFavored();
-        }
-        return batch;
+        return new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
     }
 
     /** Without probes, most hypotheses behind counters are out of reach, and the bounds may be too slow to show it. */
