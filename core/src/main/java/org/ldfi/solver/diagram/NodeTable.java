@@ -21,9 +21,11 @@ final class NodeTable {
 
     private static final int INITIAL_SLOT_COUNT = 16;
 
-    private final IntArrayList faultIndexes = new IntArrayList();
-    private final IntArrayList highChildren = new IntArrayList();
-    private final IntArrayList lowChildren = new IntArrayList();
+    private static final int FIELD_COUNT = 3;
+
+    /** Each node's fault index, high child and low child, side by side so that reading a node costs one cache miss. */
+    private final IntArrayList fields = new IntArrayList();
+
     private final LongArrayList setCounts = new LongArrayList();
     private final Interner<List<SetLabel>> leaves = new Interner<>();
     /** An open-addressing table of node indexes plus one, at most half full. */
@@ -49,9 +51,9 @@ final class NodeTable {
         if (slots[slot] != 0) {
             return slots[slot] - 1;
         }
-        faultIndexes.add(faultIndex);
-        highChildren.add(high);
-        lowChildren.add(low);
+        fields.add(faultIndex);
+        fields.add(high);
+        fields.add(low);
         setCounts.add(countSets(high) + countSets(low));
         slots[slot] = getNodeCount();
         if (2 * getNodeCount() > slots.length) {
@@ -77,7 +79,7 @@ final class NodeTable {
     }
 
     int getNodeCount() {
-        return faultIndexes.size();
+        return setCounts.size();
     }
 
     int getLeafCount() {
@@ -85,15 +87,15 @@ final class NodeTable {
     }
 
     int getFaultIndex(int node) {
-        return faultIndexes.getInt(node);
+        return fields.getInt(FIELD_COUNT * node);
     }
 
     int getHigh(int node) {
-        return highChildren.getInt(node);
+        return fields.getInt(FIELD_COUNT * node + 1);
     }
 
     int getLow(int node) {
-        return lowChildren.getInt(node);
+        return fields.getInt(FIELD_COUNT * node + 2);
     }
 
     List<SetLabel> getLabels(int leaf) {
@@ -105,14 +107,13 @@ final class NodeTable {
         int offset = getLeafCount();
         long[] counts = new long[offset + getNodeCount()];
         counts[root + offset] = 1;
-        // A report runs this loop once for each service, so it reads the arrays directly.
-        int[] faults = faultIndexes.elements();
-        int[] highs = highChildren.elements();
-        int[] lows = lowChildren.elements();
+        // A report runs this loop once for each service, so it reads the array directly.
+        int[] array = fields.elements();
         for (int node = getNodeCount() - 1; node >= 0; node--) {
             long count = counts[node + offset];
-            counts[lows[node] + offset] += count;
-            counts[highs[node] + offset] += isExcludedByFaultIndex[faults[node]] ? 0 : count;
+            int start = FIELD_COUNT * node;
+            counts[array[start + 1] + offset] += isExcludedByFaultIndex[array[start]] ? 0 : count;
+            counts[array[start + 2] + offset] += count;
         }
         long[] leafCounts = new long[offset];
         Arrays.setAll(leafCounts, index -> counts[~index + offset]);
