@@ -44,7 +44,7 @@ final class StallMeter {
     private synchronized void recordTick() {
         long nowMs = loop.getTimeMs();
         if (nowMs - lastTickMs > MIN_LOGGED_STALL_MS) {
-            LOGGER.warn(
+            LOGGER.info(
                     "this process did not run for {} ms, as in a garbage collection or on a busy machine",
                     nowMs - lastTickMs);
         }
