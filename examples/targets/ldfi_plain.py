@@ -21,8 +21,8 @@ Json = dict[str, Any]
 class Promises:
     """Declares that handlers use only their `Context`, and share nothing but the counters in `state`.
 
-    `check` runs after a run whose client returned "pass", reads only the counters in `checked_state`, and returns "pass" or
-    the reason for a failure. ldfi may then predict fault sets without running them.
+    `check` runs after a run whose client returned "pass", reads only the counters in `checked_state`, and returns
+    "pass" or the reason for a failure. ldfi may then predict fault sets without running them.
     """
 
     state: Sequence[str] = ()
@@ -41,7 +41,7 @@ class Invocation:
     mode: str
     promises: Promises | None = None
     true_tests: frozenset[str] | None = None
-    # Handlers run in program order, and not in the order of virtual time. So tests read the additions of an earlier pass.
+    # Handlers run in program order and not in virtual time, so tests read the additions of an earlier pass.
     known_additions: list[tuple[str, int]] = field(default_factory=list)
     additions: list[tuple[str, int]] = field(default_factory=list)
     has_read_counter: bool = False
@@ -141,7 +141,7 @@ class Context:
 
     def _forbid_under_promises(self, attribute: str, replacement: str) -> None:
         if self.invocation.promises is not None:
-            raise SystemExit(f"Context.{attribute} breaks the Promises of this target: use {replacement}, or declare none")
+            raise SystemExit(f"Context.{attribute} breaks the Promises: use {replacement}, or declare none")
 
 
 @dataclass
@@ -158,7 +158,8 @@ class FinalCounts:
             true_tests = self.invocation.true_tests
             count = sum(each == key for each, _ in self.invocation.additions)
             is_true = count >= at_least if true_tests is None else name in true_tests
-            self.results[name] = add_test(self.root, name, self.root.end_ms, is_true, key=key, at_least=at_least, final=True)
+            add_test(self.root, name, self.root.end_ms, is_true, key=key, at_least=at_least, final=True)
+            self.results[name] = is_true
         return self.results[name]
 
     def count_up_to(self, key: str, limit: int) -> int:
@@ -180,10 +181,11 @@ def run_handler(invocation: Invocation, request: str, path_prefix: str, start_ms
 
 
 def run_invocation(invocation: Invocation, request: str) -> Span:
-    """Repeats the run until its tests have read its own additions. Each pass is right for longer than the one before."""
+    """Repeats the run until its tests have read its own additions. Each pass is right for longer than the last."""
     root = run_handler(invocation, request, "", 0)
     if invocation.has_read_counter and invocation.additions != invocation.known_additions:
-        return run_invocation(replace(invocation, state=Counter(), known_additions=invocation.additions, additions=[]), request)
+        next_pass = replace(invocation, state=Counter(), known_additions=invocation.additions, additions=[])
+        return run_invocation(next_pass, request)
     check = invocation.promises and invocation.promises.check
     if check and invocation.mode == "whole-run" and root.result == "pass":
         root.result = check(FinalCounts(invocation, root))

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Callable
 from functools import partial
 
-from ldfi_plain import Context, FinalCounts, Promises, serve_handlers
+from ldfi_plain import Context, FinalCounts, Promises, serve_handlers  # type: ignore[import]
 
 FAILURES = ("timeout", "unavailable")
 CHANNELS = ("email", "sms", "push")
@@ -32,7 +32,7 @@ def add_one(context: Context, name: str, key: str) -> None:
 
 
 def has_reached(context: Context, name: str, key: str, at_least: int) -> bool:
-    return context.test_counter(name, key, at_least) if IS_DECLARED else context.state[key] >= at_least
+    return bool(context.test_counter(name, key, at_least) if IS_DECLARED else context.state[key] >= at_least)
 
 
 def run_order(context: Context) -> str:
@@ -117,7 +117,8 @@ CASES = {
     "unlisted-counter": (run_cart, Promises()),
 }
 client, promises = CASES[sys.argv[1].removesuffix("-declared")]
-handlers: dict[str, Callable[[Context], str]] = {"client": client, "cart": serve_cart, "rates": serve_rates, "search": serve_search}
+handlers: dict[str, Callable[[Context], str]] = {"client": client, "cart": serve_cart}
+handlers |= {"rates": serve_rates, "search": serve_search}
 handlers |= {channel: partial(serve_channel, channel) for channel in CHANNELS}
 handlers |= dict.fromkeys(("template", "preferences", "price", "bank", "books", "music"), serve_leaf)
 serve_handlers(handlers, promises=promises if IS_DECLARED else None)

@@ -50,7 +50,7 @@ public final class Simulation {
     }
 
     private boolean evaluateTest(Execution execution, String name, Access.Operation test, long timeMs) {
-        return isForcedTrue != null && execution.pathPrefix.isEmpty()
+        return (isForcedTrue != null && execution.pathPrefix.isEmpty())
                 ? isForcedTrue.test(name)
                 : timeline.countAdditionsBefore(test.key(), timeMs) >= test.atLeast();
     }

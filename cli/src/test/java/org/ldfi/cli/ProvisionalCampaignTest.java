@@ -1,0 +1,83 @@
+package org.ldfi.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.model.Target;
+import org.ldfi.targets.ProvisionalAnswers;
+import org.ldfi.targets.TargetFactory;
+
+class ProvisionalCampaignTest {
+    @Test
+    void reportedWorkIncludesTheSearchesThatWereRestarted() {
+        ProvisionalCampaign campaign =
+                new ProvisionalCampaign(new TwiceInvalidAnswers(), new PrintWriter(Writer.nullWriter()));
+        CampaignStatus status = CampaignStatus.newBuilder()
+                .setSummary(CampaignSummary.newBuilder()
+                        .setExperimentCount(10)
+                        .setRoundCount(2)
+                        .setCompleteUpTo(1))
+                .build();
+
+        CampaignSummary reported = campaign.repeatSearch(
+                        null, () -> campaign.confirmStatus(status, new RunDeadline(0, () -> 0)))
+                .getSummary();
+
+        assertThat(reported.getExperimentCount()).isEqualTo(30);
+        assertThat(reported.getRoundCount()).isEqualTo(6);
+    }
+
+    private static final class TwiceInvalidAnswers implements TargetFactory, ProvisionalAnswers {
+        private final Deque<String> invalidations = new ArrayDeque<>(List.of("late work", "more late work"));
+
+        @Override
+        public Target openTarget() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Optional<ProvisionalAnswers> deferLateWork() {
+            return Optional.of(this);
+        }
+
+        @Override
+        public @Nullable String beginSearch(Path directory, boolean isResumed) {
+            return null;
+        }
+
+        @Override
+        public @Nullable String pollInvalidation() {
+            return null;
+        }
+
+        @Override
+        public @Nullable String awaitConfirmation(Consumer<Duration> onWait) {
+            return invalidations.poll();
+        }
+
+        @Override
+        public Duration getLateWindow() {
+            return Duration.ZERO;
+        }
+
+        @Override
+        public List<String> listNotices() {
+            return List.of();
+        }
+
+        @Override
+        public void abortWork() {}
+    }
+}
