@@ -24,6 +24,9 @@ public final class Finder {
     /** The priority of trials. The runs that shrink a failure go before them. */
     public static final int PRIORITY = 0;
 
+    /** A trial needs only the run without faults. */
+    private static final int FIRST_TRIAL_ROUND = 2;
+
     /** A procedure, with the seed and the request of {@code faultFreeRun}. */
     private record Step(Experiment faultFreeRun, Procedure procedure, int round) {}
 
@@ -44,7 +47,6 @@ public final class Finder {
     private long runCount;
     private long runCountAtLastFinding;
     private int maxPointCount;
-    private int lastRound;
 
     public Finder(SearchOptions options, StrategyContext context, RequestGroups groups, FailingSetSink failingSets) {
         this.options = options;
@@ -77,7 +79,6 @@ public final class Finder {
 
     /** Receives the result of any experiment, and returns whether the finder had requested it. */
     public boolean acceptResult(Experiment experiment, Judgement judgement, FinderObservation observation, int round) {
-        lastRound = Math.max(lastRound, round);
         RunResult result = new RunResult(experiment, judgement, observation, round);
         planner.addEffects(result);
         List<Step> steps = waitingSteps.remove(experiment);
@@ -95,7 +96,7 @@ public final class Finder {
             RequestShape shape = shapes.get(random.nextInt(shapes.size()));
             Experiment faultFreeRun = shape.faultFreeRuns()
                     .get(random.nextInt(shape.faultFreeRuns().size()));
-            readySteps.add(new Step(faultFreeRun, planner.startTrial(shape.points()), lastRound + 1));
+            readySteps.add(new Step(faultFreeRun, planner.startTrial(shape.points()), FIRST_TRIAL_ROUND));
         }
         requestReadyRuns();
     }
@@ -109,9 +110,9 @@ public final class Finder {
         return maxPointCount;
     }
 
-    /** Returns whether the latest finding is recent, or too few runs have been made to expect one. */
-    public boolean isProductive() {
-        return runCount < 2 * runCountAtLastFinding + maxPointCount;
+    /** Returns the runs so far, as a multiple of those within which another finding was to be expected. */
+    public double getExhaustion() {
+        return (double) runCount / Math.max(1, 2 * runCountAtLastFinding + maxPointCount);
     }
 
     private void finishStep(Step step, RunResult result) {
@@ -153,7 +154,7 @@ public final class Finder {
             BitSet group = new BitSet();
             group.set(groups.findGroup(experiment.request()));
             failingSets.reportFailingSet(
-                    experiment.seed(), groups.expandGroups(group), experiment.faults(), failing.getCause(), lastRound);
+                    experiment.seed(), groups.expandGroups(group), experiment.faults(), failing.getCause(), failing.round());
         }
     }
 }

@@ -30,9 +30,9 @@ public final class WholeRunStrategy implements Strategy {
     private static final int MIN_PENDING_SET_COUNT = 300;
     /** With more sets of k faults than this, the finder also runs beside the smaller sizes. */
     private static final double MIN_FINAL_SET_COUNT = 20_000;
-    /** The enumerator's runs for each of the finder's: a fifth of all runs while findings arrive, and then two thirds. */
+    /** The enumerator's runs for each of the finder's: a fifth of all runs while findings arrive. */
     private static final double PRODUCTIVE_RUN_RATIO = 0.25;
-
+    /** After that they are two thirds, and ever more, so that a long search is barely delayed. */
     private static final double UNPRODUCTIVE_RUN_RATIO = 2;
 
     private final SearchOptions options;
@@ -80,9 +80,10 @@ public final class WholeRunStrategy implements Strategy {
             enumerator.acceptResult(experiment, new Result(judgement, parsed), round);
         }
         if (finder.acceptResult(experiment, judgement, parsed.getFinder(), round)) {
-            runs.releaseRuns(finder.isProductive() ? PRODUCTIVE_RUN_RATIO : UNPRODUCTIVE_RUN_RATIO);
+            double exhaustion = finder.getExhaustion();
+            runs.releaseRuns(exhaustion < 1 ? PRODUCTIVE_RUN_RATIO : UNPRODUCTIVE_RUN_RATIO * exhaustion);
         }
-        if (needsFinder() && (finder.isProductive() || !endsWithFinder)) {
+        if (needsFinder() && (finder.getExhaustion() < 1 || !endsWithFinder)) {
             finder.startTrials();
         }
         if (finder.hasOpenRun()) {
