@@ -100,8 +100,8 @@ public final class TraceAnalyzer {
                     .filter(point -> sampledKinds.add(point.kind()))
                     .forEach(point -> recovery.addPoints(point.getId()));
             shuffleElements(points.nested(), random).stream()
-                    .limit(1)
-                    .forEach(point -> recovery.addPoints(point.getId()));
+                    .findFirst()
+                    .ifPresent(point -> recovery.setNestedPoint(point.getId()));
         });
     }
 

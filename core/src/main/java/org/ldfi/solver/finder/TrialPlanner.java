@@ -40,6 +40,12 @@ final class TrialPlanner {
     /** The share of the trials that combine known effects. The others sweep the least tried points. */
     private static final double COMBINATION_SHARE = 0.3;
 
+    /**
+     * The share of the extensions that hit a call below a retry or fallback. Those are so many that, by novelty alone, they
+     * would crowd out the retry itself.
+     */
+    private static final double NESTED_SHARE = 0.15;
+
     private final Random random;
     private final FailureTable failures;
     private final CoverageTable coverage;
@@ -91,15 +97,16 @@ final class TrialPlanner {
         Collections.shuffle(recoveries, random);
         Set<Integer> extendedFaults = new HashSet<>();
         for (FinderObservation.Recovery recovery : recoveries) {
-            if (recovery.getPointsCount() > 0 && Collections.disjoint(extendedFaults, recovery.getFaultsList())) {
+            boolean isNested = !recovery.getNestedPoint().isEmpty()
+                    && (recovery.getPointsCount() == 0 || random.nextDouble() < NESTED_SHARE);
+            List<String> points = isNested ? List.of(recovery.getNestedPoint()) : recovery.getPointsList();
+            if (!points.isEmpty() && Collections.disjoint(extendedFaults, recovery.getFaultsList())) {
                 extendedFaults.addAll(recovery.getFaultsList());
                 addFault(
                         faults,
                         coverage.chooseExtension(
                                 passing.getFaultSet(recovery.getFaultsList()),
-                                recovery.getPointsList().stream()
-                                        .map(Fault::parse)
-                                        .toList()));
+                                points.stream().map(Fault::parse).toList()));
             }
         }
         return trial.continueWith(List.copyOf(faults));

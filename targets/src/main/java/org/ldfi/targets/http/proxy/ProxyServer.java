@@ -73,10 +73,12 @@ public final class ProxyServer implements AutoCloseable {
         return Objects.requireNonNull(proxiesByInstance.get(instance), instance);
     }
 
+    /** Closing it again has no effect. */
     @Override
-    public void close() {
+    public synchronized void close() {
         registry.getInstances().removeAll(proxiesByInstance.values());
         proxiesByInstance.values().forEach(InstanceProxy::close);
+        proxiesByInstance.clear();
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }
