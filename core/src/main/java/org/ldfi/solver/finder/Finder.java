@@ -154,7 +154,11 @@ public final class Finder {
             BitSet group = new BitSet();
             group.set(groups.findGroup(experiment.request()));
             failingSets.reportFailingSet(
-                    experiment.seed(), groups.expandGroups(group), experiment.faults(), failing.getCause(), failing.round());
+                    experiment.seed(),
+                    groups.expandGroups(group),
+                    experiment.faults(),
+                    failing.getCause(),
+                    failing.round());
         }
     }
 }

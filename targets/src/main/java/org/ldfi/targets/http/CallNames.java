@@ -58,8 +58,9 @@ final class CallNames {
     private final Set<String> backgroundCommandTexts = ConcurrentHashMap.newKeySet();
     private final Set<String> publishedRepeatedNames = new HashSet<>();
     private final Set<String> publishedNames = new HashSet<>();
-    private final Set<String> lastAttemptPaths = new HashSet<>();
-    private final Set<String> overlappedPaths = new HashSet<>();
+    /** For each attempt that once was the last of its call: in which runs since then another attempt overlapped it. */
+    private final Map<String, IntSummaryStatistics> overlapsByPath = new HashMap<>();
+
     private final AtomicInteger version = new AtomicInteger();
     private @Nullable String changedName;
 
@@ -88,8 +89,7 @@ final class CallNames {
         IntSummaryStatistics overlaps =
                 overlapsByCommand.computeIfAbsent(commandName, name -> new IntSummaryStatistics());
         overlaps.accept(hasOverlap ? 1 : 0);
-        boolean isFrequent = overlaps.getSum() >= MIN_OVERLAP_COUNT && overlaps.getAverage() >= MIN_OVERLAP_SHARE;
-        if (hasOverlap && (isFirstRequest || isFrequent) && unorderedCommands.add(commandName)) {
+        if (hasOverlap && (isFirstRequest || isFrequent(overlaps)) && unorderedCommands.add(commandName)) {
             recordChange(publishedRepeatedNames.contains(commandName) ? commandName : null);
         }
     }
@@ -184,7 +184,9 @@ final class CallNames {
     /** Gives different names to calls of one handler that overlap in time and differ in their body or instance. */
     synchronized void separateRacingCalls(Call parent, boolean hasStall) {
         for (List<Call> ordered : groupByName(parent.children()).values()) {
-            lastAttemptPaths.add(ordered.get(ordered.size() - 1).path());
+            overlapsByPath
+                    .computeIfAbsent(ordered.get(ordered.size() - 1).path(), path -> new IntSummaryStatistics())
+                    .accept(0);
             for (int index = 1; index < ordered.size(); index++) {
                 Call earlier = ordered.get(index - 1);
                 Call later = ordered.get(index);
@@ -203,10 +205,19 @@ final class CallNames {
 
     /**
      * A proxy that is held up sees a retry beside a success. So after an attempt that once was the last, the overlaps in runs
-     * with a stall are disregarded, and so is one other.
+     * with a stall are disregarded, and so are rare ones.
      */
     private boolean mayBeStrayRetry(Call call, boolean hasStall) {
-        return lastAttemptPaths.contains(call.path()) && (hasStall || overlappedPaths.add(call.path()));
+        IntSummaryStatistics overlaps = overlapsByPath.get(call.path());
+        if (overlaps == null || hasStall) {
+            return overlaps != null;
+        }
+        overlaps.accept(1);
+        return !isFrequent(overlaps);
+    }
+
+    private static boolean isFrequent(IntSummaryStatistics overlaps) {
+        return overlaps.getSum() >= MIN_OVERLAP_COUNT && overlaps.getAverage() >= MIN_OVERLAP_SHARE;
     }
 
     private void addName(Set<String> names, String name) {

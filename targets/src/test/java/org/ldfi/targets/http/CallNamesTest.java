@@ -60,9 +60,11 @@ class CallNamesTest {
     }
 
     @Test
-    void aCallThatHadOneAttemptIsSplitByReplicaOnlyAtTheSecondOverlapWithoutAStall() {
+    void aCallThatHadOneAttemptIsSplitByReplicaOnlyOnceOverlapsWithoutAStallAreFrequent() {
         names.publishNames(createRun("store.get"));
-        names.separateRacingCalls(createRun("store.get").entry(), false);
+        for (int index = 0; index < 12; index++) {
+            names.separateRacingCalls(createRun("store.get").entry(), false);
+        }
         List<Call> attempts = Stream.of(1, 2)
                 .map(number -> new Call(
                         "store.get@" + number,
@@ -83,7 +85,9 @@ class CallNamesTest {
 
         names.separateRacingCalls(entry, true);
         names.separateRacingCalls(entry, true);
-        names.separateRacingCalls(entry, false);
+        for (int index = 0; index < 3; index++) {
+            names.separateRacingCalls(entry, false);
+        }
         assertThat(names.pollChangedName()).isNull();
 
         names.separateRacingCalls(entry, false);
