@@ -158,4 +158,16 @@ class HttpAttemptsIT extends HttpTargetTestBase {
         assertThat(judgeEvidence(evidence, "error:a.post.x@1")).isEqualTo(Outcome.MISSING_EVIDENCE);
         assertThat(evidence.reason()).endsWith("trace context: entry.post.fallback");
     }
+
+    @Test
+    void onlyAGetOfTheReadyPathNeedsNoTraceContext() throws Exception {
+        services.addService(
+                "entry",
+                "",
+                call -> services.forwardCall(call, "a/x") == 200 ? 200 : services.forwardCall(Call.UNTRACED, "a/rpc"));
+        services.addService("a", ", ready: /rpc", call -> 200);
+        assertThat(runExperiment(services.createFactory("path: /", ""), "error:a.post.x@1")
+                        .reason())
+                .endsWith("trace context: a.post.rpc");
+    }
 }

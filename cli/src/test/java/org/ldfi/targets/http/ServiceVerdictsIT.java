@@ -33,6 +33,28 @@ class ServiceVerdictsIT extends CampaignTestBase {
     }
 
     @Test
+    void aFailureThatNeedsEarlierRequestsIsNotRefutedByNewProcesses() throws IOException {
+        runCampaign(
+                        "out",
+                        formatService("front", "batch", 1) + formatService("store", "leaf", 1),
+                        "--fault-kinds=crash")
+                .assertExitCode(ExitCode.INCOMPLETE);
+        assertThat(readResult("out").notices())
+                .anyMatch(notice -> notice.startsWith("flaky") && notice.contains("crash:store.0"));
+    }
+
+    @Test
+    void aFaultAfterWhichAllRequestsFailIsNoPass() throws IOException {
+        runCampaign(
+                        "out",
+                        formatService("front", "lost_lock", 1) + formatService("store", "leaf", 1),
+                        "--fault-kinds=error")
+                .assertExitCode(ExitCode.INCOMPLETE);
+        assertThat(readResult("out").notices())
+                .anyMatch(notice -> notice.contains("requests without faults keep failing"));
+    }
+
+    @Test
     void aCommandThatIsSentAgainAfterTheFaultHasEndedIsFoundAndReplays() throws IOException {
         String services = REDIS + """
                 expect: {command: 'test "$(redis-cli -u redis://$STORE_0_UPSTREAM_ADDRESS get $LDFI_RUN_ID)" != 2'}

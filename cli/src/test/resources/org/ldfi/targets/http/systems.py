@@ -247,6 +247,27 @@ def serve_rare_failure(request: Request) -> int:
         return 500 if file.tell() >= 9 and file.tell() % 10 in (9, 2) and not IS_FIXED else 200
 
 
+def serve_batch(request: Request) -> int:
+    """Makes an unguarded call in every seventh request of a process."""
+    with suppress(OSError):
+        call(STORE_URLS[0] + "/item", request.context)
+    state["request_count"] = state.get("request_count", 0) + 1
+    if state["request_count"] % 7 == 0:
+        call(STORE_URLS[0] + "/flush", request.context)
+    return 200
+
+
+def serve_lost_lock(request: Request) -> int:
+    """Keeps its lock when its call fails, so all later requests are refused."""
+    if state.get("lock"):
+        return 500
+    state["lock"] = 1
+    with suppress(OSError):
+        call(STORE_URLS[0] + "/item", request.context)
+        state["lock"] = 0
+    return 200
+
+
 def serve_write(request: Request) -> int:
     return call(f"{STORE_URLS[0]}/write?id={request.query}", request.context)
 

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,12 +22,9 @@ import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Records the {@link Baseline} of a seed and request, once for each version of the knowledge. */
 record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment) {
-    private static final Logger LOGGER = LoggerFactory.getLogger(BaselineRecorder.class);
     private static final int MAX_START_COUNT = 3;
     /** For a failure that follows several passes. A rare one is likely to come in some run of a long sequence. */
     private static final int MAX_TRANSIENT_START_COUNT = 8;
@@ -142,7 +140,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
             // A timeout without a fault comes from a cold process or a busy machine, unless it comes every time.
             if (failure == null
                     && (startCount >= MAX_START_COUNT || runs.stream().allMatch(run -> run.slowPath() == null))) {
-                Baseline baseline = Baseline.of(runs);
+                Baseline baseline = Baseline.of(isStateless ? removeStrayRetries(runs) : runs);
                 checkFirstRun(baseline);
                 List<Observation> typical = bed.file.isStateless() ? removeAtypicalRuns(runs) : runs;
                 typical.forEach(run -> bed.masks.learnMasks(typical.get(0), run));
@@ -158,21 +156,39 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         }
     }
 
+    /** If most runs are alike, leaves out those that differ only in retries, as after a timeout that no proxy noticed. */
+    private static List<Observation> removeStrayRetries(List<Observation> runs) {
+        List<Observation> typical = findMajority(runs, run -> run.getShape(true));
+        Set<String> names = typical.get(0).streamCalls().map(Call::callName).collect(Collectors.toSet());
+        return Baseline.of(runs).rotatingServices().isEmpty()
+                        && runs.stream()
+                                .allMatch(run -> run.streamCalls()
+                                        .map(Call::callName)
+                                        .collect(Collectors.toSet())
+                                        .equals(names))
+                ? typical
+                : runs;
+    }
+
+    /** Returns the runs that have the same key as most, or else all. */
+    private static List<Observation> findMajority(List<Observation> runs, Function<Observation, Object> keyMapper) {
+        return runs.stream().collect(Collectors.groupingBy(keyMapper)).values().stream()
+                .filter(group -> 2 * group.size() > runs.size())
+                .findFirst()
+                .orElse(runs);
+    }
+
     /**
      * If most runs have equal responses apart from digits, returns only those. A timeout that no proxy notices can change a response, and
      * its changed words must not be masked.
      */
     private static List<Observation> removeAtypicalRuns(List<Observation> runs) {
-        return runs.stream()
-                .collect(Collectors.groupingBy(run -> run.streamCalls()
+        return findMajority(
+                runs,
+                run -> run.streamCalls()
                         .map(call -> call.path() + " "
                                 + DIGITS.matcher(call.response()).replaceAll(""))
-                        .collect(Collectors.toSet())))
-                .values()
-                .stream()
-                .filter(group -> 2 * group.size() > runs.size())
-                .findFirst()
-                .orElse(runs);
+                        .collect(Collectors.toSet()));
     }
 
     /** Returns the runs up to the first that fails. */
@@ -202,10 +218,10 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                 bed.names.separateRacingCalls(run.entry(), run.hasStall());
                 bed.checkVersion(knowledge);
             }
-            if (isUniform && !run.getShape(true).equals(runs.get(0).getShape(true))) {
-                isUniform = false;
-                LOGGER.debug("runs without faults differ: {}", runs.get(0).describeDifference(run));
-            }
+            // Without state, the order of the runs matters only if their replicas change.
+            isUniform &= bed.file.isStateless()
+                    ? Baseline.of(List.of(runs.get(0), run)).rotatingServices().isEmpty()
+                    : run.getShape(true).equals(runs.get(0).getShape(true));
         }
         return runs;
     }

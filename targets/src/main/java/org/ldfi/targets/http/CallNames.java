@@ -111,8 +111,9 @@ final class CallNames {
     List<String> describeUntestedCalls() {
         return Stream.concat(
                         ignoredCalls.stream()
-                                .map(call -> "not tested: the calls to " + call
-                                        + " that came without trace context got no faults, since 'ignore' lists them"),
+                                .map(
+                                        call -> "not tested: the calls to " + call
+                                                + " that came without trace context got no faults, since they are health checks or 'ignore' lists them"),
                         longStreamNames.stream()
                                 .map(name -> "crash-mid-response covers only the first "
                                         + FaultKind.MAX_CUT_MESSAGE_COUNT + " messages of the response of " + name))

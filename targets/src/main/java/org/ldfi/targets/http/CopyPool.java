@@ -39,8 +39,6 @@ final class CopyPool implements AutoCloseable {
     private int copyLimit = 1;
     private int failedStartCount;
     private int exclusiveLeaseCount;
-    private @Nullable Thread soleThread;
-    private boolean hasHadSoleUse;
     private boolean isReduced;
     private boolean isSingleCopyForced;
     private Set<String> outsideResources = Set.of();
@@ -188,24 +186,6 @@ final class CopyPool implements AutoCloseable {
         return outsideResources;
     }
 
-    /**
-     * Until {@link #endSoleUse}, gives leases only to the current thread, and only while all copies are idle. Returns false
-     * instead if there has been such a use before, or {@link #reduceToOneCopy} would have no effect.
-     */
-    synchronized boolean beginSoleUse() {
-        if (hasHadSoleUse || isReduced || !isReducible()) {
-            return false;
-        }
-        hasHadSoleUse = true;
-        soleThread = Thread.currentThread();
-        return true;
-    }
-
-    synchronized void endSoleUse() {
-        soleThread = null;
-        notifyAll();
-    }
-
     synchronized List<SystemCopy> listCopies() {
         return List.copyOf(usedSlotsByCopy.keySet());
     }
@@ -231,9 +211,8 @@ final class CopyPool implements AutoCloseable {
                 if (startFailure != null) {
                     throw startFailure;
                 }
-                SystemCopy copy = Thread.currentThread().equals(soleThread == null ? waitingThreads.peek() : soleThread)
-                        ? chooseCopy(kind)
-                        : findSharedCopy(kind);
+                SystemCopy copy =
+                        Thread.currentThread().equals(waitingThreads.peek()) ? chooseCopy(kind) : findSharedCopy(kind);
                 if (copy != null) {
                     int slotCount = kind != LeaseKind.SHARED || !copy.isHealthy() ? file.concurrency() : 1;
                     usedSlotsByCopy.merge(copy, slotCount, Integer::sum);
@@ -253,11 +232,7 @@ final class CopyPool implements AutoCloseable {
      * their turns there.
      */
     private @Nullable SystemCopy findSharedCopy(LeaseKind kind) {
-        if (kind != LeaseKind.SHARED
-                || exclusiveLeaseCount == 0
-                || soleThread != null
-                || isReduced
-                || isSingleCopyForced) {
+        if (kind != LeaseKind.SHARED || exclusiveLeaseCount == 0 || isReduced || isSingleCopyForced) {
             return null;
         }
         return usedSlotsByCopy.entrySet().stream()
@@ -271,8 +246,7 @@ final class CopyPool implements AutoCloseable {
 
     private @Nullable SystemCopy chooseCopy(LeaseKind kind) throws IOException {
         boolean mustReduce = (isReduced || isSingleCopyForced) && usedSlotsByCopy.size() > 1;
-        if ((mustReduce || soleThread != null)
-                && usedSlotsByCopy.values().stream().anyMatch(usedCount -> usedCount > 0)) {
+        if (mustReduce && usedSlotsByCopy.values().stream().anyMatch(usedCount -> usedCount > 0)) {
             return null;
         }
         if (mustReduce) {

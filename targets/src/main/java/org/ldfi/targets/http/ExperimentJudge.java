@@ -178,8 +178,6 @@ final class ExperimentJudge {
             bed.interference.addAnswer(knowledge, experiment, decision.sample());
         } else if (unfiredFault != null && decision.sample().voidCause() == VoidCause.UNFIRED_FAULT) {
             checkHiddenState(unfiredFault, decision.sample().run(), baseline);
-        } else if (bed.failures.countUnexplainedFailures(experiment) > 0) {
-            bed.interference.checkFlakySet(knowledge, baseline, experiment);
         }
         return tally;
     }
@@ -282,7 +280,7 @@ final class ExperimentJudge {
         }
         // The calls of a run may be hidden among background traffic, but a fault in the whole instance still meets
         // them.
-        for (String instance : bed.names.listBypassedInstances()) {
+        for (String instance : bed.listBypassedInstances()) {
             points.addAll(List.of(
                     new Fault(FaultKind.CRASH, instance),
                     new Fault(FaultKind.HANG, instance),

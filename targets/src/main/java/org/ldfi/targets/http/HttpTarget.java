@@ -152,6 +152,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         return Stream.of(
                         bed.failures.listNotices(isListed).stream(),
                         bed.notices.stream(),
+                        Remarks.describeBackgroundCalls(bed).stream(),
                         bed.repeater.describeMissedRate().stream())
                 .flatMap(Function.identity())
                 .toList();

@@ -86,8 +86,8 @@ final class InterferenceCheck {
     private boolean verifyAnswer(Answer answer, Knowledge knowledge, Baseline baseline, Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         PhaseRunner runner = new PhaseRunner(bed, knowledge, baseline, answer.experiment(), lease);
-        Tally tally =
-                new Tally(bed, knowledge, baseline, answer.experiment(), RepeatPolicy.MAJORITY_RUN_COUNT, 0, false);
+        Tally tally = new Tally(
+                bed, knowledge, baseline, answer.experiment(), RepeatPolicy.MAJORITY_RUN_COUNT, 0, answer.hasFailed());
         runner.addVerifiedRun(
                 tally, Math.min(answer.phase(), baseline.predecessors().size()), Set.of());
         if (tally.listSamples().stream().anyMatch(sample -> sample.hasFailed() == answer.hasFailed())) {
@@ -100,26 +100,5 @@ final class InterferenceCheck {
             bed.recordInterference();
         }
         return false;
-    }
-
-    /** Repeats the first flaky {@code experiment} while the other copies are idle. If all its runs then agree, one copy remains. */
-    void checkFlakySet(Knowledge knowledge, Baseline baseline, Experiment experiment)
-            throws TargetException, IOException, InterruptedException {
-        if (!bed.pool.beginSoleUse()) {
-            return;
-        }
-        try {
-            if (bed.withLease(LeaseKind.EXCLUSIVE, lease -> {
-                lease.copy().restartSystem();
-                // The failure beside other copies is the one that these runs must refute.
-                Tally tally = new Tally(bed, knowledge, baseline, experiment, 1, 1, false);
-                Decision decision = new PhaseRunner(bed, knowledge, baseline, experiment, lease).runUntilDecided(tally);
-                return decision.flakiness() == null;
-            })) {
-                bed.reduceToOneCopy();
-            }
-        } finally {
-            bed.pool.endSoleUse();
-        }
     }
 }

@@ -18,9 +18,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
+import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.Recheck.LateFailure;
 import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
@@ -101,11 +103,11 @@ final class LateWorkWatch {
                 .toList();
         List<Source> openSources = sources.stream()
                 .filter(source -> !isCompleted(source, false)
-                        && (needsRecheck(source) || !Duration.ZERO.equals(bed.watches.findRemainingTime(source))))
+                        && (needsOwnRun(source) || !Duration.ZERO.equals(bed.watches.findRemainingTime(source))))
                 .toList();
         boolean hasRepeats = bed.repeater.countPendingExperiments() > 0;
         List<Duration> remainingTimes = openSources.stream()
-                .filter(source -> !needsRecheck(source))
+                .filter(source -> !needsOwnRun(source))
                 .map(bed.watches::findRemainingTime)
                 .filter(Objects::nonNull)
                 .toList();
@@ -125,6 +127,10 @@ final class LateWorkWatch {
             tasks.awaitTasks();
         }
         return true;
+    }
+
+    private boolean needsOwnRun(Source source) {
+        return needsRecheck(source) || (source.isPass() && bed.hasBrokenRequest);
     }
 
     private boolean needsRecheck(Source source) {
@@ -200,8 +206,50 @@ final class LateWorkWatch {
             }
             bed.awaitTime(Duration.ofNanos(endNanos - System.nanoTime()), knowledge);
             hasLateExit |= lease.copy().pollExit();
+            Failure lasting = findLastingFailure(lease, group.get(0));
+            if (lasting != null) {
+                blameLastingFailure(lasting, List.copyOf(keysBySource.keySet()), knowledge, tasks)
+                        .forEach(keysBySource::remove);
+            }
             return completedWatches.addAll(keysBySource.values());
         });
+    }
+
+    /** Returns how requests without faults fail, now that the system has had the window to recover; or null. */
+    private @Nullable Failure findLastingFailure(Lease lease, Source source)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Failure failure = null;
+        // The first requests may still meet closed connections, or a circuit breaker that is half open.
+        for (int count = 0;
+                count < RepeatPolicy.MAJORITY_RUN_COUNT
+                        && bed.hasBrokenRequest
+                        && lease.copy().isHealthy();
+                count++) {
+            failure = bed.executeRun(lease, BaselineRecorder.removeFaults(source.experiment()))
+                    .failure();
+            if (failure == null) {
+                break;
+            }
+        }
+        return failure;
+    }
+
+    /** Returns the sources that are watched again, each alone. One that was alone and had passed is no pass any more. */
+    private List<Source> blameLastingFailure(
+            Failure failure, List<Source> sources, Knowledge knowledge, TaskGroup tasks) {
+        if (sources.size() > 1) {
+            sources.forEach(source -> tasks.submitTask(() -> watchGroup(List.of(source), knowledge, tasks)));
+            return sources;
+        }
+        for (Source source : sources.stream()
+                .filter(Source::isPass)
+                .filter(source -> source.experiment().faults().size() > 0)
+                .toList()) {
+            String reason = "after it, requests without faults keep failing: " + failure.reason();
+            bed.failures.addFailure(source.experiment(), new Failure(Results.FAIL, reason, failure.remedy()), null);
+            bed.invalidateByFailure(source.experiment(), knowledge);
+        }
+        return List.of();
     }
 
     /** Random routing and races can give a run other behaviours, so it has several tries. */

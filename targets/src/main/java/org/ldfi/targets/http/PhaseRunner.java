@@ -240,11 +240,24 @@ final class PhaseRunner {
                     .voidCause();
             if (cause == VoidCause.USED_PROCESS && run.failure() != null) {
                 unverifiedFailure = result;
+                if (isSystemIntact()) {
+                    tally.addStateFailure(run.failure());
+                }
             }
             if (cause == null || !cause.isDelay() || tally.getDecision() != null) {
                 return result;
             }
         }
+    }
+
+    /** Returns whether a request without faults passes now. If not, earlier faults have broken the system. */
+    private boolean isSystemIntact() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (!lease.copy().isHealthy()) {
+            return false;
+        }
+        Observation run = bed.executeRun(lease, BaselineRecorder.removeFaults(experiment));
+        bed.recordUnusualRun(run, baseline);
+        return run.failure() == null;
     }
 
     /** Restarts what is asked for, brings the system into the state of {@code phase}, and returns what it restarted. */
@@ -326,11 +339,7 @@ final class PhaseRunner {
             if (matches) {
                 return null;
             }
-            if (run.failure() != null && !run.hasDelaySymptom() && !run.hasStall()) {
-                bed.notices.add(
-                        "some requests without faults failed after earlier runs with faults, which is no finding, since each run is"
-                                + " judged as if the system had just started. To test whether a fault breaks later requests, give 'request' a second step");
-            }
+            bed.recordUnusualRun(run, baseline);
             difference = expected.describeDifference(run);
         }
         return difference;

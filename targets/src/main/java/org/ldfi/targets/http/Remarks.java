@@ -3,11 +3,13 @@ package org.ldfi.targets.http;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.RunNotes.Remark;
 import org.ldfi.targets.http.ServicesFile.Service;
 import org.ldfi.targets.http.proxy.Run;
@@ -78,6 +80,16 @@ final class Remarks {
                 .toList();
     }
 
+    static Optional<String> describeBackgroundCalls(TestBed bed) {
+        List<String> names = bed.untraced.listBackgroundCalls();
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        RunNotes.UNTESTED_PREFIX + formatNames(names)
+                                + " (these calls also arrive without any request, and have no trace context,"
+                                + " so they got no faults of their own. If they carry a request's work, as an outbox does, pass its trace context on)");
+    }
+
     static Remark createRemark(String text) {
         return new Remark("", text);
     }
@@ -98,11 +110,14 @@ final class Remarks {
             List<Remark> remarks, ServicesFile file, Predicate<Service> isListed, String prefix) {
         List<String> names =
                 file.services().stream().filter(isListed).map(Service::name).toList();
-        int otherCount = names.size() - MAX_LISTED_SERVICE_COUNT;
         if (!names.isEmpty()) {
-            remarks.add(createRemark(prefix
-                    + String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_SERVICE_COUNT)))
-                    + (otherCount > 0 ? " and " + otherCount + " more" : "")));
+            remarks.add(createRemark(prefix + formatNames(names)));
         }
+    }
+
+    private static String formatNames(List<String> names) {
+        int otherCount = names.size() - MAX_LISTED_SERVICE_COUNT;
+        return String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_SERVICE_COUNT)))
+                + (otherCount > 0 ? " and " + otherCount + " more" : "");
     }
 }

@@ -19,7 +19,7 @@ import org.ldfi.targets.http.RunClassifier.Sample;
  *
  * <ul>
  *   <li>5% that {@link #DETECTION_PASS_COUNT} runs do not show such a failure;
- *   <li>1% that {@link #REFUTATION_PASS_COUNT} runs do not show it again, once it has been seen.
+ *   <li>1% that {@link #REFUTATION_PASS_COUNT} runs do not show it again, once a void run has.
  * </ul>
  *
  * The other counts follow from these rates. journal/repeat-policy.md has the alternatives.
@@ -48,7 +48,7 @@ final class RepeatPolicy {
     private static final int MAX_RUN_COUNT = 5 * REFUTATION_PASS_COUNT;
 
     private final LongSupplier clockNanos;
-    private final int earlierFailureCount;
+    private int earlierFailureCount;
     private final List<Sample> samples = new ArrayList<>();
     private boolean hasSeenFailure;
     private long lastFailureNanos;
@@ -109,6 +109,11 @@ final class RepeatPolicy {
         }
     }
 
+    /** Adds a failure that rules out a pass, but does not count toward a finding. */
+    void addEarlierFailure() {
+        earlierFailureCount++;
+    }
+
     List<Sample> listCountedSamples() {
         return samples.stream().filter(Sample::isCounted).toList();
     }
@@ -121,7 +126,7 @@ final class RepeatPolicy {
         List<Sample> passes = listCountedSamples().stream()
                 .filter(sample -> !sample.hasFailed())
                 .toList();
-        // With a routed crash, a single failure may be followed by passes only, and is then refuted like any other.
+
         if (plan.hasRoutedCrash()
                 ? failures.size() >= Math.max(2, plan.failureCount())
                 : passes.isEmpty() && failures.size() >= plan.failureCount()) {
@@ -167,22 +172,18 @@ final class RepeatPolicy {
         return samples.size() >= MAX_RUN_COUNT + 2 * plan.passCount() ? describeFlakiness() : null;
     }
 
+    /** A failure that counts is never outvoted. With a routed crash, it gets as many runs to come again as a refutation has. */
     private @Nullable Decision decidePass(Plan plan, List<Sample> passes, int failureCount) {
-        int unexplainedCount = earlierFailureCount + failureCount;
-        if (unexplainedCount > 1 && !plan.hasRoutedCrash()) {
+        boolean hasCountedFailure = earlierFailureCount + failureCount > 0;
+        if (hasCountedFailure && !plan.hasRoutedCrash()) {
             return describeFlakiness();
         }
-        if (passCountSinceFailure < plan.passCount()) {
+        boolean isRefuted = passCountSinceFailure >= REFUTATION_PASS_COUNT
+                || (passCountSinceFailure >= MAJORITY_RUN_COUNT && hasExpired(lastFailureNanos));
+        if (passCountSinceFailure < plan.passCount() || (hasSeenFailure && !isRefuted)) {
             return null;
         }
-        if (!hasSeenFailure || passCountSinceFailure >= REFUTATION_PASS_COUNT) {
-            return unexplainedCount > 1 ? describeFlakiness() : chooseSample(passes);
-        }
-        if (passCountSinceFailure < MAJORITY_RUN_COUNT || !hasExpired(lastFailureNanos)) {
-            return null;
-        }
-        // Fewer passes refute only a void failure, for which another cause is known.
-        return unexplainedCount == 0 ? chooseSample(passes) : describeFlakiness();
+        return hasCountedFailure ? describeFlakiness() : chooseSample(passes);
     }
 
     private boolean hasExpired(long startNanos) {

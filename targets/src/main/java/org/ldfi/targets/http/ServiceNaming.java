@@ -3,11 +3,9 @@ package org.ldfi.targets.http;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.ServicesFile.ProxyRules;
@@ -26,7 +24,6 @@ final class ServiceNaming implements CallNaming {
     private final boolean isNamedByBody;
     private final List<PathGlob> routes;
     private final List<PathGlob> ignoredPaths;
-    private final List<PathGlob> readyPaths;
     private final CallNames names;
 
     /** In a glob, {@code *} matches within one path segment; the query is disregarded. */
@@ -44,9 +41,7 @@ final class ServiceNaming implements CallNaming {
         this.isNamedByBody = rules.isNamedByBody();
         this.routes = rules.routes().stream().map(PathGlob::compile).toList();
         this.ignoredPaths = rules.ignoredPaths().stream().map(PathGlob::compile).toList();
-        this.readyPaths = Stream.ofNullable(instance.service().readiness().path())
-                .map(PathGlob::compile)
-                .toList();
+
         this.names = names;
     }
 
@@ -57,26 +52,30 @@ final class ServiceNaming implements CallNaming {
 
     @Override
     public boolean isIgnored(String target) {
-        return names.isBackgroundCommand(target) || findGlob(ignoredPaths, target) != null || isHealthCheck(target);
+        return names.isBackgroundCommand(target) || findGlob(ignoredPaths, target) != null;
     }
 
-    private boolean isHealthCheck(String target) {
-        return HEALTH_CHECK.matcher(target).matches() || findGlob(readyPaths, target) != null;
+    @Override
+    public boolean isIgnored(String method, String target) {
+        return isIgnored(target) || isHealthCheck(method, target);
+    }
+
+    /** A path such as {@code /} also serves real work, which has another method or a query. */
+    private boolean isHealthCheck(String method, String target) {
+        boolean isPath = HEALTH_CHECK.matcher(target).matches()
+                || target.equals(instance.service().readiness().path());
+        return isPath && (method.equals("GET") || method.equals("HEAD") || target.startsWith("/grpc."));
     }
 
     @Override
     public void recordBypass(String method, String target) {
-        boolean isCommand = method.isEmpty();
-        if (isCommand || !isHealthCheck(target)) {
-            if (!isEntry) {
-                // A crash of the entry service would fail every request.
-                names.recordBypassedInstance(instance.name());
-            }
-            if (!isCommand) {
-                names.recordIgnoredCall(
-                        instance.service().name(),
-                        Objects.requireNonNull(findGlob(ignoredPaths, target)).text());
-            }
+        // A crash of the entry service would fail every request.
+        if (!isEntry && !isHealthCheck(method, target)) {
+            names.recordBypassedInstance(instance.name());
+        }
+        if (!method.isEmpty()) {
+            PathGlob glob = findGlob(ignoredPaths, target);
+            names.recordIgnoredCall(instance.service().name(), glob == null ? target.split("\\?", 2)[0] : glob.text());
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RepeatPolicy.Decision;
 import org.ldfi.targets.http.RepeatPolicy.Plan;
 import org.ldfi.targets.http.RunClassifier.Sample;
@@ -44,6 +45,22 @@ final class Tally {
         bed.failures.addSample(experiment, sample);
         decision = policy.decideAfterRun(createPlan());
         return sample;
+    }
+
+    /**
+     * Records that the latest run failed on used processes although requests without faults pass there. Such a state is part of normal
+     * operation, as a full batch or an expired token is, so passes on new processes do not refute the failure.
+     */
+    void addStateFailure(Failure failure) {
+        policy.addEarlierFailure();
+        bed.failures.addFailure(
+                experiment,
+                new Failure(
+                        failure.result(),
+                        failure.reason() + ", after earlier requests",
+                        failure.remedy(),
+                        failure.responseFailure()),
+                null);
     }
 
     /** Records that every phase has had its run. */

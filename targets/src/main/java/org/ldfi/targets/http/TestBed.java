@@ -9,9 +9,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Results;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
@@ -49,6 +54,10 @@ final class TestBed implements AutoCloseable {
     /** Whether answers are given before their window has passed. */
     volatile boolean isDeferred;
 
+    /** Whether a request without faults has failed after runs with faults. */
+    volatile boolean hasBrokenRequest;
+
+    private final Set<String> occasionalInstances = ConcurrentHashMap.newKeySet();
     private Knowledge knowledge = new Knowledge(0);
 
     /** Work on one copy of the system. */
@@ -148,6 +157,40 @@ final class TestBed implements AutoCloseable {
                 LOGGER.debug("the run of [{}] is repeated: {}", experiment.faults(), e.getMessage());
             }
         }
+    }
+
+    /** Records what a run without faults shows that no run of its {@code baseline} did. */
+    void recordUnusualRun(Observation run, Baseline baseline) {
+        if (run.failure() != null && !run.hasDelaySymptom() && !run.hasStall()) {
+            hasBrokenRequest = true;
+            notices.add(
+                    "some requests without faults failed soon after runs with faults. That counts against a fault set only if they still"
+                            + " fail after late_window_ms; to test the very next request, give 'request' a second step");
+        } else if (run.failure() == null && run.slowPath() == null) {
+            Set<String> knownNames = baseline.runs().stream()
+                    .flatMap(Observation::streamCalls)
+                    .map(Call::callName)
+                    .collect(Collectors.toSet());
+            run.streamCalls()
+                    .filter(call -> !knownNames.contains(call.callName()))
+                    .forEach(call -> {
+                        occasionalInstances.add(call.instance());
+                        notices.add(RunNotes.UNTESTED_PREFIX + call.callName()
+                                + " (only some later requests make that call, so it got no faults of its own)");
+                    });
+        }
+    }
+
+    /** Returns the instances with calls that are no attempts of the runs, but that a fault in the whole instance still meets. */
+    List<String> listBypassedInstances() {
+        Stream<String> polled = untraced.listBackgroundCalls().stream()
+                .map(name -> file.getService(name.substring(0, name.indexOf('.'))))
+                .filter(service -> !file.isEntry(service))
+                .flatMap(service ->
+                        IntStream.range(0, service.instances().size()).mapToObj(service::formatInstanceName));
+        return Stream.of(names.listBypassedInstances().stream(), occasionalInstances.stream(), polled)
+                .flatMap(Function.identity())
+                .toList();
     }
 
     /** Returns whether a process has exited late: while its copy was idle, or in the run of an experiment that passes. */

@@ -34,6 +34,10 @@ final class UntracedCalls {
         this.invalidations = invalidations;
     }
 
+    synchronized List<String> listBackgroundCalls() {
+        return backgroundCalls.stream().sorted().toList();
+    }
+
     synchronized List<String> removeBackgroundCalls(Collection<String> names) {
         return names.stream().filter(name -> !backgroundCalls.contains(name)).toList();
     }

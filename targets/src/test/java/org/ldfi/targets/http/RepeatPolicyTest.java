@@ -47,10 +47,9 @@ class RepeatPolicyTest {
             a failure in every later request is no flakiness         | pF5            | 0 | failure
             a failure in every first request is no flakiness         | Fp5            | 0 | failure
             one stray pass does not undo failures                    | F p F4         | 0 | failure
-            one failure is refuted by 44 passes                      | p F p44        | 0 | pass
-            a second failure among those passes is flaky             | F p43 F        | 0 | flaky
+            a failure that counts is never outvoted                  | F p2           | 0 | flaky
+            a second void failure starts the refutation again        | S p43 S p44    | 0 | pass
             both phases vary                                         | Fp pF pp       | 0 | flaky
-            a failure that there is no time to refute is flaky       | F p6           | 5 | flaky
             a void failure is refuted by fewer passes in that time   | T p6           | 5 | pass
             a void failure still needs five passes                   | U p5           | 60 | pass
             a void failure of quick runs needs all passes            | S p44          | 0 | pass
@@ -76,13 +75,13 @@ class RepeatPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"p16, pass", "p F p9 F, failure", "p F p44, pass"})
+    @CsvSource({"p16, pass", "p F p9 F, failure", "p F p44, flaky"})
     void passesDoNotContradictFailuresOfARoutedCrash(String script, String expectedOutcome) {
         assertThat(runScript(script, 0, new Plan(16, 2, true), createPolicy(0))).isEqualTo(expectedOutcome);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, p44, pass", "1, p2 F, flaky", "2, p, flaky", "2, F2, failure"})
+    @CsvSource({"1, p, flaky", "2, F2, failure"})
     void failuresOfAnEarlierSearchStillCount(int earlierFailureCount, String script, String expectedOutcome) {
         assertThat(runScript(script, 0, PLAN, createPolicy(earlierFailureCount)))
                 .isEqualTo(expectedOutcome);
@@ -99,12 +98,12 @@ class RepeatPolicyTest {
 
     /** The bounds are the stated rates of 5% and 1%, plus three standard deviations of the trials. */
     @ParameterizedTest
-    @CsvSource({"29, 0, 0.075", "2, 1, 0.017"})
-    void aFailureInOneRunOfTenPassesNoMoreOftenThanStated(int passCount, int earlierFailureCount, double maxPassShare) {
+    @CsvSource({"29, false, 0.075", "2, true, 0.017"})
+    void aFailureInOneRunOfTenPassesNoMoreOftenThanStated(int passCount, boolean hasVoidFailure, double maxPassShare) {
         SplittableRandom random = new SplittableRandom(1);
         int passedCount = 0;
         for (int trial = 0; trial < TRIAL_COUNT; trial++) {
-            RepeatPolicy policy = createPolicy(earlierFailureCount);
+            RepeatPolicy policy = new RepeatPolicy(() -> nowNanos, 0, hasVoidFailure);
             Decision decision = null;
             while (decision == null) {
                 policy.addSample(new Sample(0, createRun(random.nextInt(10) == 0 ? 'F' : 'p'), null));

@@ -13,6 +13,11 @@ public interface CallNaming {
      */
     boolean isIgnored(String target);
 
+    /** As {@link #isIgnored(String)}, for an HTTP call. */
+    default boolean isIgnored(String method, String target) {
+        return isIgnored(target);
+    }
+
     /** Returns whether the proxy must wait for the body of the request before it names the call. */
     boolean isNamedByBody(String method, String target);
 

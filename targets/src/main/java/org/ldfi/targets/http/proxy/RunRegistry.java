@@ -264,7 +264,7 @@ public final class RunRegistry {
         if (!runsByKey.isEmpty()
                 && !WebSocketFaults.isWebSocketUpgrade(request)
                 && contexts.stream().noneMatch(context -> outsideTraces.containsKey(context.getKey()))) {
-            if (route.naming().isIgnored(request.uri())) {
+            if (route.naming().isIgnored(request.method().name(), request.uri())) {
                 route.naming().recordBypass(request.method().name(), request.uri());
             } else {
                 // Any active run may have lost its context.
