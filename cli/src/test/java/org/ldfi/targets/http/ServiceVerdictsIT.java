@@ -55,6 +55,38 @@ class ServiceVerdictsIT extends CampaignTestBase {
     }
 
     @Test
+    void lateWritesOfTwoServicesAreCheckedTogether() throws IOException {
+        Path file = writeServices(formatService("front", "fan_out", 1)
+                + formatService("left", "late_refund", 1)
+                + formatService("right", "late_refund", 1)
+                + formatService("store", "leaf", 1)
+                + WRITTEN_AT_MOST_ONCE);
+        runLdfi(
+                        "run",
+                        "--services",
+                        file,
+                        "--max-faults=2",
+                        "--fault-kinds=error",
+                        "--include=*/store*",
+                        "--workers=2",
+                        "--output",
+                        directory.resolve("out"))
+                .assertExitCode(ExitCode.FINDINGS);
+        assertThat(runLdfi("fault-sets", directory.resolve("out")).out().lines())
+                .containsExactly("error:left.get.part@1/store.get.item@1 error:right.get.part@1/store.get.item@1");
+    }
+
+    @Test
+    void aServerThatExitsWithCodeZeroHasFailed() throws IOException {
+        runCampaign(
+                        "out",
+                        formatService("front", "late_exit --quiet", 1) + formatService("store", "leaf", 1),
+                        "--fault-kinds=error")
+                .assertExitCode(ExitCode.FINDINGS);
+        assertThat(readResult("out").findings().get(0).reason()).contains("exited with code 0");
+    }
+
+    @Test
     void aCommandThatIsSentAgainAfterTheFaultHasEndedIsFoundAndReplays() throws IOException {
         String services = REDIS + """
                 expect: {command: 'test "$(redis-cli -u redis://$STORE_0_UPSTREAM_ADDRESS get $LDFI_RUN_ID)" != 2'}
@@ -112,8 +144,7 @@ class ServiceVerdictsIT extends CampaignTestBase {
 
     @Test
     void anErrorThatIsAcceptedUnderFaultsIsASetupProblemWithoutThem() throws IOException {
-        Path file = writeServices(formatService("front", "stale_value", 1) + formatService("store", "shared_file", 1)
-                + "reset: echo 0 > ../count\nexpect: {status: [200, 500]}");
+        Path file = writeServices(formatService("front", "broken", 1) + "expect: {status: [200, 500]}");
         runLdfi("validate", "--services", file).assertRefused("with no fault injected", "status 500");
     }
 

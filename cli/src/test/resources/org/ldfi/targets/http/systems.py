@@ -212,7 +212,7 @@ def serve_late_exit(request: Request) -> int:
     with suppress(OSError):
         return call(STORE_URLS[0] + "/item", request.context)
     if not IS_FIXED:
-        threading.Timer(0.7, os._exit, [1]).start()
+        threading.Timer(0.7, os._exit, [0 if "--quiet" in sys.argv else 1]).start()
     return 200
 
 
@@ -265,6 +265,24 @@ def serve_lost_lock(request: Request) -> int:
     with suppress(OSError):
         call(STORE_URLS[0] + "/item", request.context)
         state["lock"] = 0
+    return 200
+
+
+def serve_broken(request: Request) -> int:
+    return 500
+
+
+def serve_fan_out(request: Request) -> int:
+    for name in ("LEFT_URL", "RIGHT_URL"):
+        call(os.environ[name] + "/part?id=" + request.query, request.context)
+    return 200
+
+
+def serve_late_refund(request: Request) -> int:
+    """Writes a line some time after its call has failed."""
+    with suppress(OSError):
+        return call(STORE_URLS[0] + "/item", request.context)
+    threading.Timer(0.5, serve_ledger, [request]).start()
     return 200
 
 

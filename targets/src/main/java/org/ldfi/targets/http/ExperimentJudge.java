@@ -25,7 +25,6 @@ import org.ldfi.targets.http.RepeatPolicy.Decision;
 import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunClassifier.VoidCause;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
-import org.ldfi.targets.http.WatchTable.Source;
 
 /** Turns runs of real services into one answer, with the evidence and the injection points of its runs. Thread-safe. */
 final class ExperimentJudge {
@@ -301,9 +300,14 @@ final class ExperimentJudge {
             // A stray timeout would not come again when the run is repeated for its watch.
             if (sample.hasFailed() != decision.isPass()
                     && (sample.run().slowPath() == null || sample.equals(decision.sample()))) {
-                Source source = new Source(experiment, sample.phase(), decision.isPass());
                 isUnconfirmed |= bed.watches.requireWatches(
-                        source, bed.behaviours.digestOutlines(sample.run()).values());
+                        experiment,
+                        sample,
+                        bed.behaviours.digestOutlines(sample.run()).values(),
+                        decision.isPass()
+                                && bed.file.expectation().command() != null
+                                && bed.file.keepsStatePerRun()
+                                && !bed.file.timing().lateWindow().isZero());
             }
         }
         if (isUnconfirmed) {

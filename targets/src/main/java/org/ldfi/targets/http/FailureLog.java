@@ -73,6 +73,16 @@ final class FailureLog {
         return entry != null && entry.needsRefutation;
     }
 
+    /** Returns the experiments with faults that have an unexplained failure, and that the current search does not report. */
+    synchronized List<Experiment> listUnreportedFailures() {
+        return entriesByExperiment.entrySet().stream()
+                .filter(item -> item.getValue().unexplainedCount > 0
+                        && !item.getValue().isReported
+                        && item.getKey().faults().size() > 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Returns the reason of a failure of {@code experiment}, or an empty string. */
     synchronized String getReason(Experiment experiment) {
         Entry entry = entriesByExperiment.get(experiment);

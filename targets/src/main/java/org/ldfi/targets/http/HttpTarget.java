@@ -63,7 +63,9 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                     bed.repeater.repeatExperiments(knowledge);
                 }
                 ExperimentJudge.Answer answer = judge.judgeExperiment(experiment);
-                if (bed.isDeferred || answer.isFinal() || watch.awaitWindow(knowledge, remaining -> {})) {
+                if (bed.isDeferred
+                        || answer.isFinal()
+                        || (watch.awaitWindow(knowledge, remaining -> {}) && bed.verifyPasses(knowledge))) {
                     // No caller asks for the notices of answers that are not deferred, so they travel with each answer.
                     return completeEvidence(
                             experiment,
@@ -119,8 +121,9 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             Knowledge knowledge = bed.getKnowledge();
             String invalidation = pollInvalidation();
             if (invalidation != null
-                    || performAction(
-                            () -> watch.awaitWindow(knowledge, onWait) && bed.interference.verifyAnswers(knowledge))) {
+                    || performAction(() -> watch.awaitWindow(knowledge, onWait)
+                            && bed.interference.verifyAnswers(knowledge)
+                            && bed.verifyPasses(knowledge))) {
                 codePin.checkUnchanged();
                 return invalidation;
             }

@@ -43,8 +43,11 @@ import org.ldfi.targets.http.proxy.LateCall;
  * Late work lengthens the {@link SettleTimes}, which invalidates the answers. Thread-safe.
  */
 final class LateWorkWatch {
-    /** More shared copies would cost more in starts than their shorter sequences of runs save. */
-    private static final int MAX_GROUP_COUNT = 4;
+    /** The runs of a group follow one another before its window begins, and a further copy costs about as much as this many. */
+    private static final int GROUP_SIZE = 8;
+
+    /** These copies are usually there already. */
+    private static final int MIN_GROUP_COUNT = 4;
 
     private final TestBed bed;
     private final Duration window;
@@ -73,7 +76,7 @@ final class LateWorkWatch {
         try {
             List<Source> sources = window.isZero() ? List.of() : bed.watches.listSources();
             if (sources.isEmpty()
-                    || !bed.pool.hasSpareCopies(MAX_GROUP_COUNT + bed.repeater.countPendingExperiments())) {
+                    || !bed.pool.hasSpareCopies(MIN_GROUP_COUNT + bed.repeater.countPendingExperiments())) {
                 bed.repeater.repeatExperiments(knowledge);
             }
             do {
@@ -99,7 +102,7 @@ final class LateWorkWatch {
     private boolean watchSources(List<Source> sources, Knowledge knowledge, Consumer<Duration> onWait)
             throws TargetException, IOException, InterruptedException {
         List<Source> heldSources = sources.stream()
-                .filter(source -> needsHeldFaults(source) && !isCompleted(source, true))
+                .filter(source -> !source.isCombination() && needsHeldFaults(source) && !isCompleted(source, true))
                 .toList();
         List<Source> openSources = sources.stream()
                 .filter(source -> !isCompleted(source, false)
@@ -152,7 +155,8 @@ final class LateWorkWatch {
 
     private Collection<List<Source>> splitSources(List<Source> sources) {
         boolean canShare = bed.file.expectation().command() == null || bed.file.keepsStatePerRun();
-        int sharedCount = bed.pool.hasSpareCopies(MAX_GROUP_COUNT) ? MAX_GROUP_COUNT : 1;
+        int sharedCount =
+                Math.max(1, Math.min(bed.pool.countUsableCopies() / 2, MIN_GROUP_COUNT + sources.size() / GROUP_SIZE));
         int groupCount = canShare ? sharedCount : sources.size();
         return IntStream.range(0, sources.size())
                 .boxed()

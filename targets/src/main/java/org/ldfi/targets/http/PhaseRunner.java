@@ -197,7 +197,8 @@ final class PhaseRunner {
         }
         Observation run = bed.executeRun(lease, experiment);
         if (run.failure() != null) {
-            bed.failures.addFailure(experiment, run.failure(), "other runs had shared its copy");
+            boolean isUnexplained = !run.hasDelaySymptom() && !run.hasStall() && isSystemIntact();
+            bed.failures.addFailure(experiment, run.failure(), isUnexplained ? null : "other runs had shared its copy");
         }
         return run;
     }

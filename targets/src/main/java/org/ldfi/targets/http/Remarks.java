@@ -48,6 +48,13 @@ final class Remarks {
                     "expect.command may read the state of other runs, so they run one at a time with whole restarts;"
                             + " put ${run_id} in the request to save that time"));
         }
+        if (file.expectation().command() != null
+                && !file.keepsStatePerRun()
+                && !file.timing().lateWindow().isZero()) {
+            remarks.add(createRemark(
+                    "late work: expect.command was repeated after each behaviour of a service, but not after each combination of"
+                            + " them; that needs ${run_id} in the request and no 'reset'"));
+        }
         if (file.warmUpCount() > 0) {
             remarks.add(createRemark(
                     "the first " + file.warmUpCount() + " requests after a start got no faults (warm_up_requests)"));

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -43,6 +44,9 @@ final class SystemProcesses implements AutoCloseable {
     private final Path directory = Files.createTempDirectory("ldfi-services-");
     private final Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
     private final Map<String, LoggedProcess> processesByLabel = new ConcurrentSkipListMap<>();
+    /** The instances that have listened since their start. */
+    private final Map<String, Instance> serversByLabel = new ConcurrentHashMap<>();
+
     private boolean needsStop;
     private volatile boolean isClosed;
 
@@ -85,7 +89,7 @@ final class SystemProcesses implements AutoCloseable {
                     instance.service().start(),
                     Map.of("PORT", Integer.toString(instance.upstream().getPort()), "LDFI_INSTANCE", instance.name()));
         }
-        awaitReadiness(instances, onListening);
+        awaitReadiness(instances, onListening.andThen(instance -> serversByLabel.put(instance.name(), instance)));
     }
 
     private void awaitReadiness(List<Instance> instances, Consumer<Instance> onListening)
@@ -196,11 +200,14 @@ final class SystemProcesses implements AutoCloseable {
         return output.replace('\n', ' ');
     }
 
-    /** Describes a long-running command that has exited with an error, if there is one. */
+    /** Describes a long-running command that has exited with an error, or a server that has exited at all. */
     @Nullable
     String findProcessFailure() throws IOException {
         for (LoggedProcess process : processesByLabel.values()) {
-            if (process.hasFailed()) {
+            // A command that has left a daemon in its place also exits with 0, but its port stays open.
+            Instance server = serversByLabel.get(process.label());
+            if (process.hasFailed()
+                    || (server != null && !isRunning(server) && !ReadinessCheck.acceptsConnections(server))) {
                 return process.describeFailure();
             }
         }
@@ -259,6 +266,7 @@ final class SystemProcesses implements AutoCloseable {
     }
 
     private void stopProcesses(List<String> labels) {
+        labels.forEach(serversByLabel::remove);
         closeInParallel(labels.stream()
                 .map(processesByLabel::remove)
                 .filter(Objects::nonNull)

@@ -213,6 +213,18 @@ final class TestBed implements AutoCloseable {
         }
     }
 
+    /** The last guard before a verdict: returns false, and invalidates the answers, if a pass has an unexplained failure. */
+    boolean verifyPasses(Knowledge used) {
+        try {
+            failures.listUnreportedFailures().stream()
+                    .filter(experiment -> used.findReach(experiment) != null)
+                    .forEach(experiment -> invalidateByFailure(experiment, used));
+            return true;
+        } catch (OutdatedRunException e) {
+            return false;
+        }
+    }
+
     /** Goes on with one copy, unless the file sets their number, and returns whether there were more. */
     boolean reduceToOneCopy() {
         boolean isReducible = pool.isReducible();

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.targets.http.RunClassifier.Sample;
 
 /**
  * Which behaviours the answers rely on, and whether each has been followed by the window for late work. That needs no further
@@ -20,14 +21,16 @@ final class WatchTable {
     private final Duration window;
     private final Map<UUID, Watch> watchesByOutline = new HashMap<>();
     private final Set<UUID> requiredOutlines = new HashSet<>();
+    private final Set<Set<UUID>> requiredCombinations = new HashSet<>();
     private final Map<Source, Set<UUID>> outlinesBySource = new LinkedHashMap<>();
 
     /**
      * The run that first showed some behaviours.
      *
      * @param isPass false if it has a failure that late work could undo
+     * @param isCombination whether only the combination of its behaviours is new
      */
-    record Source(Experiment experiment, int phase, boolean isPass) {
+    record Source(Experiment experiment, int phase, boolean isPass, boolean isCombination) {
         /** Returns the phase, or the last one of a newer {@code baseline} that has fewer. */
         int getPhase(Baseline baseline) {
             return Math.min(phase, baseline.predecessors().size());
@@ -50,17 +53,28 @@ final class WatchTable {
         });
     }
 
-    /** Records that an answer relies on {@code outlines} having no late work, and returns whether any is new. */
-    synchronized boolean requireWatches(Source source, Collection<UUID> outlines) {
+    /**
+     * Records that an answer relies on the run of {@code sample} having no late work, and returns whether that needs a further watch.
+     *
+     * @param watchesCombinations whether a check must follow each combination of behaviours, since it sees all instances at once
+     */
+    synchronized boolean requireWatches(
+            Experiment experiment, Sample sample, Collection<UUID> outlines, boolean watchesCombinations) {
+        boolean isNewCombination = watchesCombinations && requiredCombinations.add(Set.copyOf(outlines));
         List<UUID> newOutlines = outlines.stream().filter(requiredOutlines::add).toList();
-        if (!newOutlines.isEmpty()) {
-            outlinesBySource.computeIfAbsent(source, key -> new HashSet<>()).addAll(newOutlines);
+        if (newOutlines.isEmpty() && !isNewCombination) {
+            return false;
         }
-        return !newOutlines.isEmpty();
+        Source source = new Source(experiment, sample.phase(), !sample.hasFailed(), newOutlines.isEmpty());
+        outlinesBySource
+                .computeIfAbsent(source, key -> new HashSet<>())
+                .addAll(isNewCombination ? outlines : newOutlines);
+        return true;
     }
 
     synchronized void clearRequirements() {
         requiredOutlines.clear();
+        requiredCombinations.clear();
         outlinesBySource.clear();
     }
 
@@ -68,7 +82,7 @@ final class WatchTable {
         return List.copyOf(outlinesBySource.keySet());
     }
 
-    /** Returns the behaviours that {@code source} was the first to show. */
+    /** Returns the behaviours that {@code source} must show when it runs again. */
     synchronized Set<UUID> getOutlines(Source source) {
         return Set.copyOf(outlinesBySource.getOrDefault(source, Set.of()));
     }
