@@ -35,7 +35,9 @@ import org.ldfi.solver.guarded.proto.Subproblem;
  * <p>Without the bounds, a node branches on the faults that the perturbation analysis suspects, or else on all that its run reaches.
  */
 final class BranchAndBound {
-    private static final int MAX_MID_RUN_CRASHES_WITHOUT_BOUNDS = 20;
+    /** Bounds that track a busy instance cost about as much as this many derivations; journal/mid-run-crashes.md. */
+    private static final int DERIVATIONS_PER_TRACKED_INSTANCE = 2000;
+
     private static final int MIN_CLASSES_FOR_BOUNDS = 24;
     private static final int MIN_CLASSES_FOR_JOINT_PROOF = 4;
 
@@ -323,8 +325,8 @@ final class BranchAndBound {
         }
         boolean lacksOnlyMidRunCrash =
                 budget == 1 && workspace.midRunCrashes.countMissingFaults() == 1 && scenario.getMidRunCrashCount() == 0;
-        if (usesBounds && lacksOnlyMidRunCrash && reached.size() > MAX_MID_RUN_CRASHES_WITHOUT_BOUNDS) {
-            // A busy instance has so many mid-run crashes that the bounds are worth a try.
+        long derivationCount = (long) reached.size() * classes.cardinality();
+        if (usesBounds && lacksOnlyMidRunCrash && derivationCount > DERIVATIONS_PER_TRACKED_INSTANCE) {
             CounterexampleFinder finder = new CounterexampleFinder(workspace, goal, job, classes, budget);
             if (finder.findCounterexample() == null && !finder.isExhausted()) {
                 return;
