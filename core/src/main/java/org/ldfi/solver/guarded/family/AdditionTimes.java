@@ -18,16 +18,21 @@ import org.ldfi.solver.guarded.family.Runs.Span;
  * @param next the memo of another counter for the same runs
  */
 record AdditionTimes(
-        Counter counter,
+        @Nullable Counter counter,
         long[] earliestMs,
         long[] latestMs,
         long[] latestFromEndMs,
         @Nullable AdditionTimes next) {
     static final long[] NO_TIMES = {};
 
+    static final AdditionTimes NONE = new AdditionTimes(null, NO_TIMES, NO_TIMES, NO_TIMES, null);
+
     private static final long[] AT_START = {0};
 
     static AdditionTimes getTimes(Runs runs, Counter counter) {
+        if (runs instanceof Span span && span.isWithout(counter)) {
+            return NONE;
+        }
         for (AdditionTimes memo = runs.additionTimes; memo != null; memo = memo.next) {
             if (memo.counter == counter) {
                 return memo;
@@ -36,7 +41,7 @@ record AdditionTimes(
         if (Counts.getMax(Counts.getRange(runs.counts, counter.index)) == 0
                 && (runs.testFilter & counter.getFilterBit()) == 0
                 && !(runs instanceof Span span && span.child instanceof Child.CounterTest)) {
-            return new AdditionTimes(counter, NO_TIMES, NO_TIMES, NO_TIMES, null);
+            return NONE;
         }
         AdditionTimes times =
                 runs instanceof Span span ? computeSpanTimes(span, counter) : computePairTimes((Pair) runs, counter);

@@ -2,6 +2,8 @@ package org.ldfi.solver.guarded.family;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -36,8 +38,12 @@ final class Analysis {
     private final Int2ObjectMap<PathTree> testResults = new Int2ObjectOpenHashMap<>();
 
     private final List<Root> roots = new ArrayList<>();
-    private final List<ExcessModule> modules = new ArrayList<>();
-    private final List<ExcessModule> excludingModules = new ArrayList<>();
+    private final List<CounterModule> modules = new ArrayList<>();
+    private final List<CounterModule> excludingModules = new ArrayList<>();
+
+    /** The counters that the current roots cannot narrow any further. */
+    private final IntSet narrowedCounters = new IntOpenHashSet();
+
     private int narrowingCount;
 
     private record Root(int result, Runs runs) {
@@ -47,7 +53,7 @@ final class Analysis {
     }
 
     /** The test results of a family, which cover the runs of its parts that reach all faults. */
-    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<ExcessModule> modules) {}
+    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<CounterModule> modules) {}
 
     /**
      * @param isCovered accepts the masks of the runs that the analysis is about. Other runs are only a guess.
@@ -85,7 +91,7 @@ final class Analysis {
     }
 
     /** Leaves out, from now on, the runs that {@code module} shows not to be those of minimal sets. */
-    void addModule(ExcessModule module) {
+    void addModule(CounterModule module) {
         modules.add(module);
         if (module.excludesFamily(family)) {
             excludingModules.add(module);
@@ -94,16 +100,20 @@ final class Analysis {
     }
 
     private void removeExcluded() {
-        excludingModules.forEach(module -> roots.removeIf(root -> module.isExceeded(root.runs)));
+        excludingModules.forEach(module -> roots.removeIf(root -> module.isViolatedBy(root.runs, family.classes())));
     }
 
-    /** Returns the known module whose excess {@code runs} have, or null. */
+    /** Returns the known module that {@code runs} violate, or null. */
     @Nullable
-    ExcessModule findModule(Runs runs) {
+    CounterModule findModule(Runs runs) {
         return modules.stream()
-                .filter(module -> module.isExceeded(runs))
+                .filter(module -> module.isViolatedBy(runs, family.classes()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    boolean hasModule(Counter counter) {
+        return modules.stream().anyMatch(module -> Counts.getCounterIndex(module.passingCounts()) == counter.index);
     }
 
     List<Counter> listOpenCounters() {
@@ -128,6 +138,7 @@ final class Analysis {
     private void evaluateRoots() {
         RunTable all = evaluator.evaluateFamily(family, testResults);
         roots.clear();
+        narrowedCounters.clear();
         for (int entry = 0; entry < all.size; entry++) {
             if (ClassSets.intersect(all.runs[entry].classes, family.classes()) != ClassSets.NONE) {
                 roots.add(new Root(all.getResult(entry), all.runs[entry]));
@@ -184,6 +195,9 @@ final class Analysis {
         boolean hasChanged = false;
         int maxVisitCount = family.pools().isEmpty() ? MAX_VISITS : MAX_VISITS_WITH_CANDIDATES;
         for (Counter counter : counters) {
+            if (!narrowedCounters.add(counter.index)) {
+                continue;
+            }
             PathTree known = testResults.get(counter.index);
             PathTree narrowed = TestOrder.narrowResults(
                     evaluator.meter, listCovered(), family.classes(), counter, known, maxVisitCount);

@@ -55,7 +55,7 @@ final class CauseFinder {
     private List<Runs> differences = List.of();
 
     /** The outcome: a cause, or else runs that have to be divided. */
-    record Outcome(@Nullable Cause cause, List<Runs> differences) {}
+    record Outcome(@Nullable Cause cause, List<Runs> differences, SlowestCalls.@Nullable Delay delay) {}
 
     /** A child that the tracer reads. Stages are numbered only to tell them apart. */
     private record Item(Span span, int stage) {}
@@ -92,17 +92,17 @@ final class CauseFinder {
                 break;
             }
             cause = new Cause(cause.kind(), cause.service(), cause.subject(), cause.mechanism());
-            if (cause.mechanism().contains(SlowestCalls.VARIOUS)) {
-                return new Outcome(null, variousHandlers.isEmpty() ? differences : variousHandlers.subList(0, 1));
+            if (cause.mechanism().contains(SlowestCalls.VARIOUS) && !variousHandlers.isEmpty()) {
+                return new Outcome(null, variousHandlers.subList(0, 1), slowestCalls.findDelay(variousHandlers.get(0)));
             } else if (common != null && !common.equals(cause)) {
                 break;
             }
             common = cause;
             if (!advanceChoices()) {
-                return new Outcome(cause, List.of());
+                return new Outcome(cause, List.of(), null);
             }
         }
-        return new Outcome(null, differences);
+        return new Outcome(null, differences, null);
     }
 
     private final List<Runs> variousHandlers = new ArrayList<>();

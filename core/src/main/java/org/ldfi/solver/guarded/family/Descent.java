@@ -1,9 +1,8 @@
 package org.ldfi.solver.guarded.family;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.WorkMeter;
 
@@ -14,32 +13,26 @@ import org.ldfi.lineage.graph.WorkMeter;
  */
 abstract class Descent<C> {
     private final WorkMeter meter;
-    private final Map<Visit<C>, Visit<C>> visits = new HashMap<>();
-    private final Queue<Visit<C>> pending = new PriorityQueue<>((left, right) -> right.height - left.height);
+    private final Long2ObjectMap<Visit<C>> visitsByKey = new Long2ObjectOpenHashMap<>();
+
+    /** By height, a linked list of the pending visits. */
+    private final ObjectArrayList<@Nullable Visit<C>> pending = new ObjectArrayList<>();
 
     private int visitCount;
 
     private static final class Visit<C> {
         final Runs runs;
         final AttemptPath path;
-        final int height;
+        final long key;
+        final @Nullable Visit<C> next;
         C context;
 
-        Visit(Runs runs, AttemptPath path, C context) {
+        Visit(Runs runs, AttemptPath path, long key, C context, @Nullable Visit<C> next) {
             this.runs = runs;
             this.path = path;
+            this.key = key;
             this.context = context;
-            height = runs.height;
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Visit<?> visit && visit.runs == runs && visit.path.key() == path.key();
-        }
-
-        @Override
-        public int hashCode() {
-            return System.identityHashCode(runs) + path.hashCode();
+            this.next = next;
         }
     }
 
@@ -53,13 +46,17 @@ abstract class Descent<C> {
     abstract void visitRuns(Runs runs, AttemptPath path, C context);
 
     final void addVisit(Runs runs, AttemptPath path, C context) {
-        Visit<C> visit = new Visit<>(runs, path, context);
-        Visit<C> known = visits.putIfAbsent(visit, visit);
-        if (known == null) {
-            pending.add(visit);
-        } else {
+        long key = path.key() + System.identityHashCode(runs);
+        Visit<C> known = visitsByKey.get(key);
+        if (known != null && known.runs == runs && known.path.key() == path.key()) {
             known.context = joinContexts(known.context, context);
+            return;
         }
+        // If two nodes have the same key, one may be visited twice, which costs only time.
+        pending.size(Math.max(pending.size(), runs.height + 1));
+        Visit<C> visit = new Visit<>(runs, path, key, context, pending.get(runs.height));
+        pending.set(runs.height, visit);
+        visitsByKey.put(key, visit);
     }
 
     final int countVisits() {
@@ -67,11 +64,13 @@ abstract class Descent<C> {
     }
 
     final void runVisits() {
-        for (Visit<C> visit = pending.poll(); visit != null; visit = pending.poll()) {
-            meter.addWork(1);
-            visitCount++;
-            visits.remove(visit);
-            visitRuns(visit.runs, visit.path, visit.context);
+        while (!pending.isEmpty()) {
+            for (Visit<C> visit = pending.pop(); visit != null; visit = visit.next) {
+                meter.addWork(1);
+                visitCount++;
+                visitsByKey.remove(visit.key);
+                visitRuns(visit.runs, visit.path, visit.context);
+            }
         }
     }
 }

@@ -251,7 +251,9 @@ final class Evaluator {
     private void followState(State state, @Nullable RunTable prefixes, Site site, RunTable ends) {
         if (state.action instanceof Action.End end) {
             Runs tail = prefixes != null && end.tailMs() == 0 ? null : Span.createLeaf(null, 0, end.tailMs());
-            appendToEach(prefixes, tail, state.result, ends);
+            // The root's runs stay apart by their last state, and so by the results of their final tests.
+            long label = state.rule == index.graph.getRoot() ? state.key << Integer.SIZE | state.result : state.result;
+            appendToEach(prefixes, tail, label, ends);
         } else if (prefixes != null
                 && state.rule == index.graph.getRoot()
                 && Arrays.stream(state.children).anyMatch(GraphIndex::isFinalTest)) {

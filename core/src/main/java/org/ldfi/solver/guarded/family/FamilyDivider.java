@@ -14,6 +14,9 @@ import org.ldfi.solver.guarded.family.Blame.Preference;
 
 /** Decides one family, or divides it so that its parts are nearer to a decision. */
 final class FamilyDivider {
+    /** The two drops of one attempt have the same delay. */
+    private static final int MAX_HALVED_SIZE = 2;
+
     private final Analysis analysis;
     private final GraphIndex index;
     private final WorkMeter meter;
@@ -49,7 +52,7 @@ final class FamilyDivider {
                     continue;
                 }
                 for (Runs runs : failing) {
-                    ExcessModule module = analysis.findModule(runs);
+                    CounterModule module = analysis.findModule(runs);
                     List<Family> parts = module == null ? null : module.splitFamily(family);
                     if (parts != null) {
                         return parts;
@@ -57,7 +60,7 @@ final class FamilyDivider {
                 }
                 Blame blame = new Blame(meter, family.classes()).addRuns(target, Preference.FEWEST_ASSUMPTIONS);
                 if (!analysis.narrowTests(blame.counters)
-                        && !(family.pools().isEmpty() && analysis.narrowTests(analysis.listUndecidedCounters()))) {
+                        && !(family.pools().isEmpty() && (!Boolean.getBoolean("lazy") || blame.counters.isEmpty() || family.getCertainMask() == fullMask) && analysis.narrowTests(analysis.listUndecidedCounters()))) {
                     family = family.withClasses(analysis.listClasses(failing));
                     return divideByTarget(target, blame);
                 }
@@ -68,7 +71,7 @@ final class FamilyDivider {
     /** Returns whether it has found a further module for one of the failing runs. */
     private boolean addModule() {
         for (Runs runs : failing) {
-            ExcessModule module = analysis.findModule(runs) == null ? ExcessModule.findModule(analysis, runs) : null;
+            CounterModule module = CounterModule.findModule(analysis, runs);
             if (module != null) {
                 analysis.addModule(module);
                 return true;
@@ -159,7 +162,7 @@ final class FamilyDivider {
                 return parts;
             }
         }
-        return halveRegion(fullMask);
+        return divideRegion(fullMask);
     }
 
     /** Returns whether the injected faults and the regions of {@code mask} may fail without the rest of the family. */
@@ -218,7 +221,7 @@ final class FamilyDivider {
                 bestScore = score;
             }
         }
-        parts = halveRegion(bestMask);
+        parts = divideRegion(bestMask);
         if (parts != null) {
             return parts;
         }
@@ -227,6 +230,24 @@ final class FamilyDivider {
 
     private List<Family> splitOnAttribute(int variable) {
         return family.splitClasses(index.trueClasses[variable]);
+    }
+
+    /** Divides a region of {@code mask} by its delays, or else halves the largest. Returns null if each has one fault. */
+    private @Nullable List<Family> divideRegion(int mask) {
+        for (int region = 0; region < family.regions().size(); region++) {
+            int size = family.getFaults(region).size;
+            if (Family.getCount(mask, region) > 0 && size > MAX_HALVED_SIZE && size < PathTree.UNBOUNDED) {
+                PathTree slow = DurationSplits.findSlowFaults(meter, failing, region, family.classes());
+                if (!slow.isEmpty() && slow.size < size) {
+                    return splitByDelay(region, slow);
+                }
+            }
+        }
+        return halveRegion(mask);
+    }
+
+    private List<Family> splitByDelay(int region, PathTree slow) {
+        return family.splitRegion(region, slow);
     }
 
     /** Halves the largest region of {@code mask}. Returns null if each has one fault. */
@@ -252,7 +273,7 @@ final class FamilyDivider {
     }
 
     private List<Family> splitBlindly() {
-        List<Family> parts = halveRegion(fullMask);
+        List<Family> parts = divideRegion(fullMask);
         if (parts != null) {
             return parts;
         }
@@ -284,7 +305,9 @@ final class FamilyDivider {
                 .findCause(analysis.wrapFailing(fullMask, family.classes()));
         Cause cause = outcome.cause();
         if (cause == null) {
-            return splitByDifferences(outcome.differences());
+            SlowestCalls.Delay delay = outcome.delay();
+            List<Family> parts = delay == null ? null : delay.isTied() ? divideRegion(delay.mask()) : halveRegion(delay.mask());
+            return parts != null ? parts : splitByDifferences(outcome.differences(), delay == null);
         }
         reportProduct(cause);
         return List.of();
@@ -303,12 +326,12 @@ final class FamilyDivider {
             return parts;
         }
         return gap.reached().isEmpty()
-                ? splitByDifferences(failing)
+                ? splitByDifferences(failing, true)
                 : family.splitRegion(gap.regionIndex(), gap.reached());
     }
 
     /** Divides a failing family so that the runs {@code differences} become more uniform. */
-    private List<Family> splitByDifferences(List<Runs> differences) {
+    private List<Family> splitByDifferences(List<Runs> differences, boolean dividesRegions) {
         if (!ClassSets.containsAll(family.classes(), analysis.family.classes())) {
             return List.of(family);
         }
@@ -320,7 +343,7 @@ final class FamilyDivider {
         }
         Blame blame = new Blame(meter, family.classes());
         for (Runs runs : differences) {
-            List<Family> parts = halveRegion(runs.mask);
+            List<Family> parts = dividesRegions ? divideRegion(runs.mask) : null;
             if (parts != null) {
                 return parts;
             } else if (blame.addRuns(runs, Preference.LONGEST).chooseVariable(this::isOpenAttribute) >= 0) {

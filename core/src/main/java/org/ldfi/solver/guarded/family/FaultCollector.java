@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.WorkMeter;
 import org.ldfi.solver.guarded.family.Runs.Pair;
@@ -32,6 +33,15 @@ final class FaultCollector extends Descent<FaultCollector.Selection> {
         roots.forEach(root -> collector.selectRuns(root, AttemptPath.ROOT, 0, Derivation.NEVER_MS, counts, classes));
         collector.runVisits();
         return collector.classesByFault;
+    }
+
+    /** Returns the faults with which {@code runs}, in the handler at {@code path}, may take {@code minMs} or longer. */
+    static Set<FaultRef> collectSlowFaults(
+            WorkMeter meter, Runs runs, AttemptPath path, int regionIndex, long[] classes, long minMs) {
+        FaultCollector collector = new FaultCollector(meter, regionIndex);
+        collector.selectRuns(runs, path, minMs, Derivation.NEVER_MS, Counts.NONE, classes);
+        collector.runVisits();
+        return collector.classesByFault.keySet();
     }
 
     private void selectRuns(Runs runs, AttemptPath path, long minMs, long maxMs, long[] counts, long[] classes) {

@@ -9,15 +9,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Action;
@@ -50,8 +51,8 @@ public final class GraphIndex {
     /** By counter index, the least threshold of a test that is not final. */
     final int[] timedThresholds;
 
-    /** By counter index, the greatest threshold above 1 of a final test, which usually fails a run. It is a guess. */
-    final int[] excessCounts;
+    /** For each counter with a final test, a guess at the counts that pass: from the least threshold up to below the greatest. */
+    final long[] usualFinalCounts;
 
     /** By variable, the classes for which an attribute test is true, and those for which it is false. */
     final long[][] trueClasses;
@@ -97,12 +98,13 @@ public final class GraphIndex {
         timedThresholds = graph.getCounters().stream()
                 .mapToInt(Counter::getMinTimedThreshold)
                 .toArray();
-        excessCounts = new int[timedThresholds.length];
-        Arrays.fill(excessCounts, Integer.MAX_VALUE);
-        graph.getCounterTests().stream()
-                .filter(test -> test.isFinal && test.atLeast > 1)
-                .sorted(Comparator.comparingInt(test -> test.atLeast))
-                .forEach(test -> excessCounts[test.counter.index] = test.atLeast);
+        usualFinalCounts = graph.getCounterTests().stream()
+                .filter(test -> test.isFinal)
+                .collect(Collectors.groupingBy(test -> test.counter.index, TreeMap::new, Collectors.summarizingInt(test -> test.atLeast)))
+                .entrySet()
+                .stream()
+                .mapToLong(entry -> guessPassingCounts(entry.getKey(), entry.getValue().getMin(), entry.getValue().getMax()))
+                .toArray();
         Scope root = new Scope(
                 Set.of(graph.getRoot()),
                 filter.createCursor(FaultKind.DROP_REQUEST),
@@ -124,6 +126,14 @@ public final class GraphIndex {
                         .allMatch(test ->
                                 !test.isFinal || graph.getRoot().children.contains(test))
                 && (first == null || areFinalTestsLast(first, false));
+    }
+
+    /** A lone threshold is taken as a minimum if it is 1, and otherwise as the first count above a maximum. */
+    private static long guessPassingCounts(int counterIndex, int minThreshold, int maxThreshold) {
+        return Counts.packRange(
+                counterIndex,
+                minThreshold < maxThreshold || maxThreshold == 1 ? minThreshold : 0,
+                maxThreshold > 1 ? maxThreshold - 1 : Counts.SATURATED);
     }
 
     private static boolean areFinalTestsLast(State state, boolean followsFinalTest) {

@@ -2,7 +2,9 @@ package org.ldfi.solver.guarded.family;
 
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
+import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.ResultTable;
 
 /**
  * A set of runs of some spans, as an expression over the runs of their parts, with ranges that cover all of them. Times count
@@ -30,6 +32,9 @@ abstract sealed class Runs {
 
     /** Whether the runs reach a hypothesis. */
     boolean undetermined;
+
+    /** Whether some run has an attempt whose result is not that of the fault-free case, {@code ok}. */
+    boolean mayHaveFailedCall;
 
     /** A filter of the counters that have an undecided test in some run. */
     long testFilter;
@@ -66,6 +71,7 @@ abstract sealed class Runs {
             this.right = right;
             this.classes = classes;
             undetermined = left.undetermined || right.undetermined;
+            mayHaveFailedCall = left.mayHaveFailedCall || right.mayHaveFailedCall;
             testFilter = left.testFilter | right.testFilter;
             height = Math.max(left.height, right.height) + 1;
         }
@@ -154,6 +160,7 @@ abstract sealed class Runs {
             Span span = new Span();
             span.child = child;
             span.result = result;
+            span.mayHaveFailedCall = child instanceof Child.Rpc;
             span.minMs = durationMs;
             span.maxMs = durationMs;
             return span;
@@ -186,6 +193,7 @@ abstract sealed class Runs {
             span.assumptionCount = operand.assumptionCount;
             span.needsSelection = operand.needsSelection || fromMs > operand.minMs;
             span.undetermined = operand.undetermined;
+            span.mayHaveFailedCall = operand.mayHaveFailedCall || (child instanceof Child.Rpc && result != ResultTable.OK);
             span.testFilter = operand.testFilter;
             span.height = operand.height + 1;
             return span;
@@ -216,6 +224,13 @@ abstract sealed class Runs {
         /** Returns the time from the operand's end to this span's. Requires a span that is not detached. */
         long getTailMs() {
             return Math.max(0, minMs - operandMinMs - offsetMs);
+        }
+
+        /** Returns whether the span's rule shows that {@code counter} does not occur in it. */
+        boolean isWithout(Counter counter) {
+            return child instanceof Child.Internal internal
+                    ? !internal.rule.hasVariable(counter.variable)
+                    : child instanceof Child.Rpc rpc && !rpc.handler.rule.hasVariable(counter.variable);
         }
 
         /** Returns the path of the operand, given that of the enclosing handler. */

@@ -19,7 +19,7 @@ final class SlowestCalls {
     /** The name of a call that differs between the runs. No span has it. */
     static final String VARIOUS = "\0";
 
-    private static final Delay NONE = new Delay(null, true, 0, 0, "");
+    private static final Delay NONE = new Delay(null, true, 0, 0, "", 0, false);
 
     private final ResultTable results;
     private final long[] classes;
@@ -30,8 +30,14 @@ final class SlowestCalls {
      * @param mayBeAbsent whether some run has none
      * @param minMs the range of the durations of the child that holds the call
      * @param childName the name of that child, which breaks ties within a stage
+     * @param mask has bits for the regions whose faults may decide the name
+     * @param isTied whether the name differs because the ranges do not show which child is the longest
      */
-    record Delay(@Nullable String callName, boolean mayBeAbsent, long minMs, long maxMs, String childName) {}
+    record Delay(@Nullable String callName, boolean mayBeAbsent, long minMs, long maxMs, String childName, int mask, boolean isTied) {
+        Delay inSpan(Span span, String name) {
+            return new Delay(callName, mayBeAbsent, span.minMs, span.maxMs, name, mask, isTied);
+        }
+    }
 
     SlowestCalls(ResultTable results, long[] classes) {
         this.results = results;
@@ -49,6 +55,9 @@ final class SlowestCalls {
 
     /** Requires the runs of some children of one span. */
     Delay findDelay(Runs runs) {
+        if (!runs.mayHaveFailedCall) {
+            return NONE;
+        }
         Delay delay = memo.get(runs);
         if (delay == null) {
             delay = runs instanceof Span span ? findInSpan(span) : findInPair((Pair) runs);
@@ -64,12 +73,13 @@ final class SlowestCalls {
             if (inner.callName != null) {
                 name = inner.mayBeAbsent && !inner.callName.equals(name) ? VARIOUS : inner.callName;
             }
-            return new Delay(name, false, span.minMs, span.maxMs, rpc.spec.name());
+            int mask = inner.callName != null ? inner.mask : span.faultMask != 0 ? span.faultMask : span.mask;
+            return new Delay(name, false, span.minMs, span.maxMs, rpc.spec.name(), mask, inner.isTied);
         }
         Delay inner = span.operand == null ? NONE : findDelay(span.operand);
         return span.child == null || inner.callName == null
                 ? inner
-                : new Delay(inner.callName, inner.mayBeAbsent, span.minMs, span.maxMs, span.child.spec.name());
+                : inner.inSpan(span, span.child.spec.name());
     }
 
     private Delay findInPair(Pair pair) {
@@ -82,14 +92,14 @@ final class SlowestCalls {
         Delay right = findDelay(pair.right);
         if (left.callName == null || right.callName == null) {
             Delay only = left.callName == null ? right : left;
-            return isUnion ? new Delay(only.callName, true, only.minMs, only.maxMs, only.childName) : only;
+            return isUnion ? new Delay(only.callName, true, only.minMs, only.maxMs, only.childName, only.mask, only.isTied) : only;
         }
         String name = left.callName.equals(right.callName) ? left.callName : VARIOUS;
         String childName = left.childName.equals(right.childName) ? left.childName : VARIOUS;
         long maxMs = Math.max(left.maxMs, right.maxMs);
         if (isUnion) {
             return new Delay(
-                    name, left.mayBeAbsent || right.mayBeAbsent, Math.min(left.minMs, right.minMs), maxMs, childName);
+                    name, left.mayBeAbsent || right.mayBeAbsent, Math.min(left.minMs, right.minMs), maxMs, childName, left.mask | right.mask, left.isTied || right.isTied);
         }
         boolean hasNames = !left.childName.equals(VARIOUS) && !right.childName.equals(VARIOUS);
         int order =
@@ -100,7 +110,7 @@ final class SlowestCalls {
             return right;
         }
         return new Delay(
-                name, left.mayBeAbsent && right.mayBeAbsent, Math.min(left.minMs, right.minMs), maxMs, childName);
+                name, left.mayBeAbsent && right.mayBeAbsent, Math.min(left.minMs, right.minMs), maxMs, childName, left.mask | right.mask, true);
     }
 
     private static boolean isSlower(Delay delay, Delay other, boolean winsTies) {

@@ -73,15 +73,13 @@ final class TestOrder extends Descent<TestOrder.Outside> {
 
     private boolean hasTest(Runs runs) {
         return (runs.testFilter & counter.getFilterBit()) != 0
-                && !(runs instanceof Span span
-                        && span.child instanceof Child.Internal internal
-                        && !internal.rule.hasVariable(counter.variable))
+                && !(runs instanceof Span span && span.isWithout(counter))
                 && ClassSets.intersect(classes, runs.classes) != ClassSets.NONE;
     }
 
     @Override
     Outside joinContexts(Outside left, Outside right) {
-        return new Outside(
+        return left == right ? left : new Outside(
                 takeEarlier(left.earliestMs, right.earliestMs),
                 takeEarlier(left.followingMs, right.followingMs),
                 takeLater(left.latestMs, right.latestMs));
@@ -95,10 +93,19 @@ final class TestOrder extends Descent<TestOrder.Outside> {
         }
         Pair pair = (Pair) runs;
         if (hasTest(pair.left)) {
-            addVisit(pair.left, path, getOutsideOfLeft(pair, outside));
+            enterRuns(pair.left, path, getOutsideOfLeft(pair, outside));
         }
         if (hasTest(pair.right)) {
-            addVisit(pair.right, path, getOutsideOfRight(pair, outside));
+            enterRuns(pair.right, path, getOutsideOfRight(pair, outside));
+        }
+    }
+
+    /** A span has one operand, so visiting it once for each parent costs less than queueing it. */
+    private void enterRuns(Runs runs, AttemptPath path, Outside outside) {
+        if (runs instanceof Span span) {
+            visitSpan(span, path, outside);
+        } else {
+            addVisit(runs, path, outside);
         }
     }
 
@@ -107,6 +114,9 @@ final class TestOrder extends Descent<TestOrder.Outside> {
             return pair.operator == Runs.Operator.UNION ? outside : addConcurrent(outside, pair.right);
         }
         AdditionTimes right = getTimes(pair.right, counter);
+        if (right == AdditionTimes.NONE) {
+            return outside;
+        }
         return new Outside(
                 outside.earliestMs,
                 mergeTimes(outside.followingMs, shiftTimes(right.earliestMs(), pair.left.minMs), limit),
@@ -127,7 +137,7 @@ final class TestOrder extends Descent<TestOrder.Outside> {
 
     private Outside addConcurrent(Outside outside, Runs sibling) {
         AdditionTimes times = getTimes(sibling, counter);
-        return new Outside(
+        return times == AdditionTimes.NONE ? outside : new Outside(
                 mergeTimes(outside.earliestMs, times.earliestMs(), limit),
                 outside.followingMs,
                 mergeTimes(outside.latestMs, times.latestMs(), limit));
@@ -156,7 +166,7 @@ final class TestOrder extends Descent<TestOrder.Outside> {
         inner = inner.startLater(span.offsetMs, span.offsetMs);
         int bits = span.child instanceof Child.Rpc ? findUniformResults(operand, inner) : 0;
         if (bits == 0) {
-            addVisit(operand, span.enterPath(path), inner);
+            enterRuns(operand, span.enterPath(path), inner);
         } else {
             possibleResults.addBits(span.enterPath(path), bits, bits);
         }

@@ -17,19 +17,27 @@ import org.ldfi.solver.guarded.family.Runs.Pair;
 import org.ldfi.solver.guarded.family.Runs.Span;
 
 /**
- * A span that decides alone whether a counter exceeds what a passing run allows, such as a retried write.
+ * A span that decides alone whether a counter ends with a count that passing runs have, such as a retried write.
  *
  * <p>The span makes all additions to that counter, its tests see no addition from outside, and every passing run starts it. So
- * if a set causes the excess, its faults in that span cause it too, and a minimal set has no other fault. Without this, each
- * set that the ranges cannot decide in one span would be divided again beside every fault of every other span.
+ * if a set starts it and causes another count, its faults in that span do so too, and a minimal set has no other fault. Without
+ * this, each set that the ranges cannot decide in one span would be divided again beside every fault of every other span.
  *
- * @param excess the counts of the counter that fail
+ * @param passingCounts covers the counts of all passing runs
+ * @param chain the spans from the root's child down to this one
  * @param pathFaults the path faults in the span
  */
-record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
-    /** Returns whether each of {@code runs} has the excess. */
-    boolean isExceeded(Runs runs) {
-        return Counts.getMin(Counts.getRange(runs.counts, Counts.getCounterIndex(excess))) >= Counts.getMin(excess);
+record CounterModule(long passingCounts, List<Child> chain, Rule rule, PathTree pathFaults) {
+    /** Returns whether each of {@code runs} for one of {@code classes} starts the span and has a count that fails. */
+    boolean isViolatedBy(Runs runs, long[] classes) {
+        return isDisjoint(runs, passingCounts)
+                && (Counts.getMin(Counts.getRange(runs.counts, Counts.getCounterIndex(passingCounts))) > 0
+                        || startsChain(runs, chain, classes, new Reference2BooleanOpenHashMap<>()));
+    }
+
+    private static boolean isDisjoint(Runs runs, long counts) {
+        long range = Counts.getRange(runs.counts, Counts.getCounterIndex(counts));
+        return Counts.getMin(range) > Counts.getMax(counts) || Counts.getMax(range) < Counts.getMin(counts);
     }
 
     /** Returns whether each set of {@code family} has a fault outside the span. */
@@ -58,15 +66,17 @@ record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
         return null;
     }
 
-    /** Returns a module whose excess {@code failing} has and outside of which the family has a fault, or null. */
-    static @Nullable ExcessModule findModule(Analysis analysis, Runs failing) {
+    /** Returns a module that {@code failing} violates and outside of which the family has a fault, or null. */
+    static @Nullable CounterModule findModule(Analysis analysis, Runs failing) {
         Family family = analysis.family;
         GraphIndex index = analysis.evaluator.index;
-        for (long range : failing.counts) {
-            Counter counter = index.graph.getCounters().get(Counts.getCounterIndex(range));
-            if (Counts.getMin(range) >= index.excessCounts[counter.index]
-                    && isUseful(createModule(index, range, findChain(analysis.listCovered(), counter)), family)) {
-                ExcessModule module = proveModule(analysis.evaluator, family, counter, Counts.getMin(range));
+        for (long usualCounts : index.usualFinalCounts) {
+            Counter counter = index.graph.getCounters().get(Counts.getCounterIndex(usualCounts));
+            if (isDisjoint(failing, usualCounts) && !analysis.hasModule(counter)) {
+                CounterModule guess = createModule(index, usualCounts, findChain(analysis.listCovered(), counter));
+                CounterModule module = guess != null && guess.isViolatedBy(failing, family.classes()) && isUseful(guess, family)
+                        ? proveModule(analysis.evaluator, family, counter)
+                        : null;
                 if (isUseful(module, family)) {
                     return module;
                 }
@@ -75,20 +85,11 @@ record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
         return null;
     }
 
-    private static boolean isUseful(@Nullable ExcessModule module, Family family) {
+    private static boolean isUseful(@Nullable CounterModule module, Family family) {
         return module != null && (module.excludesFamily(family) || module.splitFamily(family) != null);
     }
 
-    /** Returns the counts above those of all passing runs, or 0 if {@code count} is not among them. */
-    private static long findExcess(Analysis analysis, Counter counter, int count) {
-        int maxCount = 0;
-        for (Runs runs : analysis.listPassing()) {
-            maxCount = Math.max(maxCount, Counts.getMax(Counts.getRange(runs.counts, counter.index)));
-        }
-        return count > maxCount ? Counts.packRange(counter.index, maxCount + 1, Counts.SATURATED) : 0;
-    }
-
-    private static @Nullable ExcessModule proveModule(Evaluator evaluator, Family family, Counter counter, int count) {
+    private static @Nullable CounterModule proveModule(Evaluator evaluator, Family family, Counter counter) {
         // With the injected faults as candidates, and with every mask, the runs cover all subsets of the family's sets.
         IntArrayList shared = new IntArrayList(family.injected());
         family.pools().forEach(pool -> shared.addElements(shared.size(), pool.variables()));
@@ -111,21 +112,24 @@ record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
                 }
             }
         }
-        long excess = findExcess(subsets, counter, count);
+        int minCount = Counts.SATURATED;
+        int maxCount = 0;
         for (Runs runs : subsets.listPassing()) {
-            if (excess == 0 || !startsChain(runs, chain, family.classes(), new Reference2BooleanOpenHashMap<>())) {
+            if (!startsChain(runs, chain, family.classes(), new Reference2BooleanOpenHashMap<>())) {
                 return null;
             }
+            minCount = Math.min(minCount, Counts.getMin(Counts.getRange(runs.counts, counter.index)));
+            maxCount = Math.max(maxCount, Counts.getMax(Counts.getRange(runs.counts, counter.index)));
         }
-        return createModule(evaluator.index, excess, chain);
+        return createModule(evaluator.index, Counts.packRange(counter.index, minCount, maxCount), chain);
     }
 
     private static Rule getRule(List<Child> chain) {
         return ((Child.Internal) chain.get(chain.size() - 1)).rule;
     }
 
-    private static @Nullable ExcessModule createModule(GraphIndex index, long excess, List<Child> chain) {
-        if (chain.isEmpty() || excess == 0) {
+    private static @Nullable CounterModule createModule(GraphIndex index, long passingCounts, List<Child> chain) {
+        if (chain.isEmpty()) {
             return null;
         }
         AttemptPath path = AttemptPath.ROOT;
@@ -136,7 +140,7 @@ record ExcessModule(long excess, Rule rule, PathTree pathFaults) {
         for (int nameId : index.getInputs(getRule(chain)).attemptNames()) {
             faults.addBits(path.getChild(nameId), PathTree.BOTH_BITS, PathTree.BOTH_BITS);
         }
-        return new ExcessModule(excess, getRule(chain), faults.build());
+        return new CounterModule(passingCounts, chain, getRule(chain), faults.build());
     }
 
     /** Returns the spans, from the root's child down to an internal span, that hold all additions to {@code counter}. */
