@@ -189,7 +189,7 @@ final class Analysis {
 
     /** Returns whether it has decided a further test of {@code counters}, which must be open. */
     boolean narrowTests(Collection<Counter> counters) {
-        if (narrowingCount == MAX_NARROWING_ROUNDS) {
+        if (narrowingCount == MAX_NARROWING_ROUNDS || (family.countCandidates() > Integer.getInteger("big", 160) && testResults.size() > 24)) {
             return false;
         }
         boolean hasChanged = false;

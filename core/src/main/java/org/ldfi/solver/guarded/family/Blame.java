@@ -212,7 +212,7 @@ final class Blame {
             long selected = span.selectedCounts & Long.MAX_VALUE;
             int index = Counts.getCounterIndex(selected);
             boolean needsMore = Counts.getMin(selected) > Counts.getMin(Counts.getRange(operand.counts, index));
-            return walkRuns(
+            return walkRuns(operand, preference, counterIndex, score) | walkRuns(
                     operand,
                     needsMore ? Preference.MOST_ADDITIONS : Preference.FEWEST_ADDITIONS,
                     index,

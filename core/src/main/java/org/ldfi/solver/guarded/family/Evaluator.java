@@ -3,7 +3,6 @@ package org.ldfi.solver.guarded.family;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Action;
@@ -43,13 +42,10 @@ final class Evaluator {
 
     final GraphIndex index;
     final WorkMeter meter;
+    final RunCache cache;
 
     private final ResultTable results;
     private final RaceEvaluator races;
-    private final long maxCachedCount;
-    private Long2ObjectOpenHashMap<RunTable> cache = new Long2ObjectOpenHashMap<>();
-    private Long2ObjectOpenHashMap<RunTable> olderCache = new Long2ObjectOpenHashMap<>();
-    private long cachedCount;
 
     /** The injected shared faults and the true attribute tests. */
     private final long[] onVariables;
@@ -118,7 +114,7 @@ final class Evaluator {
     Evaluator(GraphIndex index, WorkMeter meter, long maxCachedCount) {
         this.index = index;
         this.meter = meter;
-        this.maxCachedCount = maxCachedCount;
+        cache = new RunCache(maxCachedCount);
         results = index.graph.getResults();
         races = new RaceEvaluator(results, this);
         onVariables = index.graph.createVariableSet();
@@ -131,11 +127,7 @@ final class Evaluator {
      * @param testResults by counter index, the possible results of its tests. Those of other counters are false.
      */
     RunTable evaluateFamily(Family family, Int2ObjectMap<PathTree> testResults) {
-        if (cachedCount > maxCachedCount) {
-            olderCache = cache;
-            cache = new Long2ObjectOpenHashMap<>(olderCache.size());
-            cachedCount = 0;
-        }
+        cache.startEvaluation();
         Arrays.fill(onVariables, 0);
         Arrays.fill(openVariables, 0);
         for (Family.Pool pool : family.pools()) {
@@ -183,7 +175,6 @@ final class Evaluator {
         } else if (!fitsRegions(left.mask + right.mask)) {
             return null;
         }
-        cachedCount += 1 + (left.counts.length + right.counts.length) / 8;
         return Pair.compose(operator, left, right);
     }
 
@@ -193,11 +184,7 @@ final class Evaluator {
 
     private RunTable evaluateRule(Rule rule, Site site) {
         long key = hashInputs(rule, site);
-        RunTable table = cache.get(key);
-        if (table != null) {
-            return table;
-        }
-        table = olderCache.get(key);
+        RunTable table = cache.findTable(key);
         if (table == null) {
             table = new RunTable(2);
             State first = rule.initialState;
@@ -209,9 +196,8 @@ final class Evaluator {
                 followState(first, null, site, table);
             }
             meter.addWork(2L * table.size);
+            cache.putTable(key, table);
         }
-        cachedCount += 2 + table.size;
-        cache.put(key, table);
         return table;
     }
 
@@ -548,7 +534,6 @@ final class Evaluator {
     private void addTimedRuns(
             Child child, int result, Runs operand, long latencyMs, long timeoutMs, int responseMask, RunTable table) {
         long lastMs = timeoutMs - 2 * latencyMs;
-        cachedCount++;
         if (operand.minMs <= lastMs) {
             Span span = Span.selectRuns(child, responseMask == 0 ? result : ResultTable.TIMEOUT, operand, 0, lastMs);
             span.operandResult = result;

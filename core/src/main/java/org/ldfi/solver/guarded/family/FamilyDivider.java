@@ -225,7 +225,14 @@ final class FamilyDivider {
         if (parts != null) {
             return parts;
         }
-        return attribute >= 0 ? splitOnAttribute(attribute) : splitBlindly();
+        if (attribute >= 0) {
+            return splitOnAttribute(attribute);
+        } else if (mask == fullMask) {
+            return splitBlindly();
+        }
+        // The runs that reach fewer faults are only a guess, and may fail for no reason that the family has.
+        analysis.listRuns(fullMask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+        return splitByBlame(blame, fullMask);
     }
 
     private List<Family> splitOnAttribute(int variable) {
@@ -297,10 +304,6 @@ final class FamilyDivider {
                 return parts == null ? List.of() : parts;
             }
         }
-        ReachProof.Gap gap = ReachProof.findGap(analysis.evaluator, family);
-        if (gap != null) {
-            return splitByGap(gap);
-        }
         CauseFinder.Outcome outcome = new CauseFinder(index.graph.getResults(), meter, family.classes())
                 .findCause(analysis.wrapFailing(fullMask, family.classes()));
         Cause cause = outcome.cause();
@@ -308,6 +311,10 @@ final class FamilyDivider {
             SlowestCalls.Delay delay = outcome.delay();
             List<Family> parts = delay == null ? null : delay.isTied() ? divideRegion(delay.mask()) : halveRegion(delay.mask());
             return parts != null ? parts : splitByDifferences(outcome.differences(), delay == null);
+        }
+        ReachProof.Gap gap = ReachProof.findGap(analysis.evaluator, family);
+        if (gap != null) {
+            return splitByGap(gap);
         }
         reportProduct(cause);
         return List.of();

@@ -89,6 +89,7 @@ public final class FamilySearch {
         List<Family> parts;
         Analysis.Hint hint = task.hint;
         try {
+            evaluator.cache.startFamily();
             int fullMask = family.getFullMask();
             Analysis analysis = new Analysis(evaluator, family, mask -> mask == fullMask, hint);
             parts = new FamilyDivider(analysis, known, listener).divideFamily();

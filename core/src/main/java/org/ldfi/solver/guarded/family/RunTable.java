@@ -29,6 +29,11 @@ final class RunTable {
     @Nullable
     RunTable terms;
 
+    /** For {@link RunCache}: the last family that used this table, and how many have. */
+    int lastFamilyNumber;
+
+    int useCount;
+
     private @Nullable Long2IntOpenHashMap indexesByKey;
 
     RunTable(int capacity) {
