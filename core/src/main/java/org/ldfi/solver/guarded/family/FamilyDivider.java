@@ -17,6 +17,9 @@ final class FamilyDivider {
     /** The two drops of one attempt have the same delay. */
     private static final int MAX_HALVED_SIZE = 2;
 
+    /** A division by delays must separate this part of a region, or else a long chain of them would peel it. */
+    private static final int MIN_PART_DIVISOR = 24;
+
     private final Analysis analysis;
     private final GraphIndex index;
     private final WorkMeter meter;
@@ -59,13 +62,24 @@ final class FamilyDivider {
                     }
                 }
                 Blame blame = new Blame(meter, family.classes()).addRuns(target, Preference.FEWEST_ASSUMPTIONS);
-                if (!analysis.narrowTests(blame.counters)
-                        && !(family.pools().isEmpty() && (!Boolean.getBoolean("lazy") || blame.counters.isEmpty() || family.getCertainMask() == fullMask) && analysis.narrowTests(analysis.listUndecidedCounters()))) {
+                if (!narrowTests(blame)) {
                     family = family.withClasses(analysis.listClasses(failing));
                     return divideByTarget(target, blame);
                 }
             }
         }
+    }
+
+    /** Returns whether it has decided a further test. It tries those that are not blamed only if no candidate is. */
+    private boolean narrowTests(Blame blame) {
+        if (analysis.narrowTests(blame.counters)) {
+            return true;
+        }
+        List<Counter> undecided = analysis.listUndecidedCounters();
+        if (!family.pools().isEmpty() && blame.chooseVariable(index::isSharedFault) >= 0) {
+            undecided.removeIf(counter -> !counter.hasFinalTest());
+        }
+        return analysis.narrowTests(undecided);
     }
 
     /** Returns whether it has found a further module for one of the failing runs. */
@@ -245,7 +259,7 @@ final class FamilyDivider {
             int size = family.getFaults(region).size;
             if (Family.getCount(mask, region) > 0 && size > MAX_HALVED_SIZE && size < PathTree.UNBOUNDED) {
                 PathTree slow = DurationSplits.findSlowFaults(meter, failing, region, family.classes());
-                if (!slow.isEmpty() && slow.size < size) {
+                if (Math.min(slow.size, size - slow.size) > size / MIN_PART_DIVISOR) {
                     return splitByDelay(region, slow);
                 }
             }

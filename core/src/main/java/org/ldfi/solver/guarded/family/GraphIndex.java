@@ -163,6 +163,10 @@ public final class GraphIndex {
         return classes;
     }
 
+    boolean isSharedFault(int variable) {
+        return Bits.get(sharedFaults, variable);
+    }
+
     /** Requires the variable of a shared fault. */
     boolean isCrash(int variable) {
         return ((Fault) graph.getVariables().get(variable)).kind().isCrash();
