@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Counter;
@@ -32,6 +33,9 @@ final class Analysis {
     final Evaluator evaluator;
     final Family family;
 
+    /** If the sets have only this many faults in common, the ranges have shown that those pass, or cannot show it. */
+    int passingCertainCount;
+
     private final IntPredicate isCovered;
 
     /** By the index of an open counter, the possible results of its tests. */
@@ -53,7 +57,7 @@ final class Analysis {
     }
 
     /** The test results of a family, which cover the runs of its parts that reach all faults. */
-    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<CounterModule> modules) {}
+    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<CounterModule> modules, int passingCertainCount) {}
 
     /**
      * @param isCovered accepts the masks of the runs that the analysis is about. Other runs are only a guess.
@@ -71,6 +75,7 @@ final class Analysis {
             openCounters(hint);
         }
         if (hint != null) {
+            passingCertainCount = hint.passingCertainCount;
             hint.modules.forEach(this::addModule);
         }
     }
@@ -132,7 +137,7 @@ final class Analysis {
     }
 
     Hint getHint() {
-        return new Hint(testResults, family.countCandidates(), modules);
+        return new Hint(testResults, family.countCandidates(), modules, passingCertainCount);
     }
 
     private void evaluateRoots() {
@@ -211,9 +216,9 @@ final class Analysis {
         return hasChanged;
     }
 
-    void narrowAllTests() {
+    void narrowWhile(BooleanSupplier isNeeded) {
         boolean hasChanged = true;
-        while (hasChanged) {
+        while (hasChanged && isNeeded.getAsBoolean()) {
             hasChanged = closeUnreachedCounters() || narrowTests(listUndecidedCounters());
         }
     }

@@ -95,7 +95,8 @@ final class FamilyDivider {
     }
 
     private List<Family> divideByTarget(Runs target, Blame blame) {
-        List<Family> parts = PoolSplits.splitByBlame(family, blame);
+        List<Family> parts = splitForCertainFaults();
+        parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
         if (parts == null) {
             parts = target.mask == fullMask ? restrictToFailing() : separateReached(analysis.listFailing(target.mask));
         }
@@ -116,6 +117,39 @@ final class FamilyDivider {
         }
         analysis.listOthers(target.mask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
         return splitByBlame(blame, target.mask);
+    }
+
+    /**
+     * The faults that all sets have are known to pass. While the ranges of the classes hide that, no division of the other faults
+     * can show it, so the classes are divided first.
+     */
+    private @Nullable List<Family> splitForCertainFaults() {
+        int certainMask = family.getCertainMask();
+        int certainCount = family.injected().length + Family.countFaults(certainMask);
+        if (certainCount > analysis.passingCertainCount
+                && (!family.pools().isEmpty() || certainMask != fullMask)
+                && ClassSets.countClasses(family.classes()) > 1) {
+            Analysis base = analyzeWithin(certainMask);
+            List<Runs> baseFailing = base.listFailing(base.family.getFullMask());
+            Blame blame = new Blame(meter, family.classes());
+            if (!baseFailing.isEmpty()) {
+                base.listCovered().forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+                long[] failingClasses = base.listClasses(baseFailing);
+                if (!ClassSets.containsAll(failingClasses, family.classes())) {
+                    return family.splitClasses(failingClasses);
+                }
+            }
+            int attribute = blame.chooseVariable(this::isOpenAttribute);
+            if (attribute >= 0) {
+                return splitBaseOnAttribute(attribute);
+            }
+            analysis.passingCertainCount = certainCount;
+        }
+        return null;
+    }
+
+    private List<Family> splitBaseOnAttribute(int variable) {
+        return family.splitClasses(index.trueClasses[variable]);
     }
 
     private Map<FaultRef, long[]> collectFaults(List<Runs> runs, int regionIndex, long[] counts) {
@@ -181,6 +215,11 @@ final class FamilyDivider {
 
     /** Returns whether the injected faults and the regions of {@code mask} may fail without the rest of the family. */
     private boolean mayFailWithin(int mask) {
+        Analysis base = analyzeWithin(mask);
+        return !base.listFailing(base.family.getFullMask()).isEmpty();
+    }
+
+    private Analysis analyzeWithin(int mask) {
         List<Family.Region> kept = new ArrayList<>();
         for (int region = 0; region < family.regions().size(); region++) {
             if (Family.getCount(mask, region) > 0 || family.getFaults(region).size == 1) {
@@ -190,8 +229,8 @@ final class FamilyDivider {
         Family smaller = new Family(family.classes(), family.injected(), List.of(), kept, 0);
         int smallerMask = smaller.getFullMask();
         Analysis base = new Analysis(analysis.evaluator, smaller, each -> each == smallerMask, null);
-        base.narrowAllTests();
-        return !base.listFailing(smallerMask).isEmpty();
+        base.narrowWhile(() -> !base.listFailing(smallerMask).isEmpty());
+        return base;
     }
 
     /** Separates the faults of a region that cause further additions to {@code counter}. */
