@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Counter;
@@ -33,8 +32,8 @@ final class Analysis {
     final Evaluator evaluator;
     final Family family;
 
-    /** If the sets have only this many faults in common, the ranges have shown that those pass, or cannot show it. */
-    int passingCertainCount;
+    /** A bit for the pools and one for each region. It is set if the sets cannot fail without those faults. */
+    private int neededParts;
 
     private final IntPredicate isCovered;
 
@@ -57,7 +56,7 @@ final class Analysis {
     }
 
     /** The test results of a family, which cover the runs of its parts that reach all faults. */
-    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<CounterModule> modules, int passingCertainCount) {}
+    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<CounterModule> modules, int neededParts, int partCount) {}
 
     /**
      * @param isCovered accepts the masks of the runs that the analysis is about. Other runs are only a guess.
@@ -75,7 +74,7 @@ final class Analysis {
             openCounters(hint);
         }
         if (hint != null) {
-            passingCertainCount = hint.passingCertainCount;
+            neededParts = hint.partCount == countParts() ? hint.neededParts : 0;
             hint.modules.forEach(this::addModule);
         }
     }
@@ -136,8 +135,47 @@ final class Analysis {
                 .toList();
     }
 
+    private int countParts() {
+        return family.injected().length + family.regions().size();
+    }
+
+    /** @param part the index of a region, or -1 for the pools */
+    boolean isNeeded(int part) {
+        return (neededParts >> part + 1 & 1) != 0;
+    }
+
+    void setNeeded(int part) {
+        neededParts |= 1 << part + 1;
+    }
+
+    /** Narrows the tests until no run that reaches all faults fails, and returns whether one still does. */
+    boolean mayFailAfterNarrowing() {
+        int mask = family.getFullMask();
+        while (!listFailing(mask).isEmpty()) {
+            if (!closeUnreachedCounters()) {
+                Blame blame = new Blame(evaluator.meter, family.classes()).addRuns(listFailing(mask).get(0), Blame.Preference.FEWEST_ASSUMPTIONS);
+                if (!narrowForBlame(blame)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether it has decided a further test. It tries those that are not blamed only if no candidate is. */
+    boolean narrowForBlame(Blame blame) {
+        if (narrowTests(blame.counters)) {
+            return true;
+        }
+        List<Counter> undecided = listUndecidedCounters();
+        if (!family.pools().isEmpty() && blame.chooseVariable(evaluator.index::isSharedFault) >= 0) {
+            undecided.removeIf(counter -> !counter.hasFinalTest());
+        }
+        return narrowTests(undecided);
+    }
+
     Hint getHint() {
-        return new Hint(testResults, family.countCandidates(), modules, passingCertainCount);
+        return new Hint(testResults, family.countCandidates(), modules, neededParts, countParts());
     }
 
     private void evaluateRoots() {
@@ -216,9 +254,9 @@ final class Analysis {
         return hasChanged;
     }
 
-    void narrowWhile(BooleanSupplier isNeeded) {
+    void narrowAllTests() {
         boolean hasChanged = true;
-        while (hasChanged && isNeeded.getAsBoolean()) {
+        while (hasChanged) {
             hasChanged = closeUnreachedCounters() || narrowTests(listUndecidedCounters());
         }
     }

@@ -136,6 +136,13 @@ record Family(long[] classes, int[] injected, List<Pool> pools, List<Region> reg
         return new Family(classes, injected, pools, regions, newShare);
     }
 
+    /** Returns the subsets that lack the faults of one region. The other regions keep their indexes. */
+    Family withoutRegion(int regionIndex) {
+        List<Region> replaced = new ArrayList<>(regions);
+        replaced.set(regionIndex, new Region(PathTree.EMPTY, 0));
+        return new Family(classes, injected, pools, replaced, share);
+    }
+
     Family withFaults(int regionIndex, PathTree faults) {
         List<Region> replaced = new ArrayList<>(regions);
         replaced.set(regionIndex, new Region(faults, regions.get(regionIndex).count));

@@ -62,24 +62,12 @@ final class FamilyDivider {
                     }
                 }
                 Blame blame = new Blame(meter, family.classes()).addRuns(target, Preference.FEWEST_ASSUMPTIONS);
-                if (!narrowTests(blame)) {
+                if (!analysis.narrowForBlame(blame)) {
                     family = family.withClasses(analysis.listClasses(failing));
                     return divideByTarget(target, blame);
                 }
             }
         }
-    }
-
-    /** Returns whether it has decided a further test. It tries those that are not blamed only if no candidate is. */
-    private boolean narrowTests(Blame blame) {
-        if (analysis.narrowTests(blame.counters)) {
-            return true;
-        }
-        List<Counter> undecided = analysis.listUndecidedCounters();
-        if (!family.pools().isEmpty() && blame.chooseVariable(index::isSharedFault) >= 0) {
-            undecided.removeIf(counter -> !counter.hasFinalTest());
-        }
-        return analysis.narrowTests(undecided);
     }
 
     /** Returns whether it has found a further module for one of the failing runs. */
@@ -95,7 +83,8 @@ final class FamilyDivider {
     }
 
     private List<Family> divideByTarget(Runs target, Blame blame) {
-        List<Family> parts = splitForCertainFaults();
+        Analysis subsets = findUndecidedSubsets();
+        List<Family> parts = subsets == analysis ? null : divideForSubsets(subsets);
         parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
         if (parts == null) {
             parts = target.mask == fullMask ? restrictToFailing() : separateReached(analysis.listFailing(target.mask));
@@ -109,47 +98,68 @@ final class FamilyDivider {
             return reportFamily();
         } else if (family.pools().isEmpty() && !ClassSets.containsAll(undecidedClasses, family.classes())) {
             return family.splitClasses(undecidedClasses);
-        } else if (blame.counters.isEmpty() == (target.mask == fullMask)) {
-            parts = blame.counters.isEmpty() ? separateReached(others) : splitForTests(target, blame);
+        }
+        parts = target.mask != fullMask ? restrictToFailing() : null;
+        parts = parts == null ? separateReached(others) : parts;
+        for (int index = 0; parts == null && index < blame.counters.size(); index++) {
+            parts = separateAdding(blame.counters.get(index));
         }
         if (parts != null) {
             return parts;
         }
-        analysis.listOthers(target.mask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        return splitByBlame(blame, target.mask);
+        analysis.listRuns(fullMask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+        parts = splitByBlame(blame, fullMask, !blame.counters.isEmpty() && target.mask != fullMask);
+        return parts == null ? splitBlindly() : parts;
     }
 
     /**
-     * The faults that all sets have are known to pass. While the ranges of the classes hide that, no division of the other faults
-     * can show it, so the classes are divided first.
+     * Returns the analysis of subsets that may fail too, without as many pools and regions as possible, or else {@link #analysis}.
+     * The subsets are known to pass or fail, so dividing the faults that they lack would not decide the family.
      */
-    private @Nullable List<Family> splitForCertainFaults() {
-        int certainMask = family.getCertainMask();
-        int certainCount = family.injected().length + Family.countFaults(certainMask);
-        if (certainCount > analysis.passingCertainCount
-                && (!family.pools().isEmpty() || certainMask != fullMask)
-                && ClassSets.countClasses(family.classes()) > 1) {
-            Analysis base = analyzeWithin(certainMask);
-            List<Runs> baseFailing = base.listFailing(base.family.getFullMask());
-            Blame blame = new Blame(meter, family.classes());
-            if (!baseFailing.isEmpty()) {
-                base.listCovered().forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-                long[] failingClasses = base.listClasses(baseFailing);
-                if (!ClassSets.containsAll(failingClasses, family.classes())) {
-                    return family.splitClasses(failingClasses);
+    private Analysis findUndecidedSubsets() {
+        Analysis smallest = analysis;
+        for (int part = -1; part < family.regions().size(); part++) {
+            Family larger = smallest.family;
+            boolean isDivisible = part < 0 ? !larger.pools().isEmpty() : larger.getFaults(part).size > 1;
+            // With pools, evaluating the subsets costs as much as the family, and it is rarely the regions that are not needed.
+            isDivisible &= part < 0 || larger.pools().isEmpty() || Boolean.getBoolean("pooled");
+            Family smaller = !isDivisible || analysis.isNeeded(part) ? null : part < 0 ? larger.withPools(List.of()) : larger.withoutRegion(part);
+            if (smaller != null && (smaller.injected().length + smaller.pools().size() > 0 || smaller.getFullMask() != 0)) {
+                int mask = smaller.getFullMask();
+                Analysis subsets = new Analysis(analysis.evaluator, smaller, each -> each == mask, null);
+                if (subsets.mayFailAfterNarrowing()) {
+                    smallest = subsets;
+                } else if (smallest == analysis) {
+                    analysis.setNeeded(part);
                 }
             }
-            int attribute = blame.chooseVariable(this::isOpenAttribute);
-            if (attribute >= 0) {
-                return splitBaseOnAttribute(attribute);
-            }
-            analysis.passingCertainCount = certainCount;
         }
-        return null;
+        return smallest;
     }
 
-    private List<Family> splitBaseOnAttribute(int variable) {
-        return family.splitClasses(index.trueClasses[variable]);
+    /** Returns null if nothing in {@code subsets} is worth dividing. */
+    private @Nullable List<Family> divideForSubsets(Analysis subsets) {
+        int mask = subsets.family.getFullMask();
+        List<Runs> failingSubsets = subsets.listFailing(mask);
+        Blame blame = new Blame(meter, family.classes());
+        failingSubsets.forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+        List<Family> parts = PoolSplits.splitByBlame(family, blame);
+        parts = parts == null ? separateReached(failingSubsets) : parts;
+        if (parts != null) {
+            return parts;
+        }
+        for (List<Runs> runs : List.of(failingSubsets, subsets.listOthers(mask))) {
+            long[] classes = ClassSets.intersect(family.classes(), subsets.listClasses(runs));
+            if (classes != ClassSets.NONE && !ClassSets.containsAll(classes, family.classes())) {
+                return family.splitClasses(classes);
+            }
+        }
+        parts = separateReached(subsets.listOthers(mask));
+        if (parts != null) {
+            return parts;
+        }
+        subsets.listOthers(mask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+        return splitByBlame(blame, mask, false);
     }
 
     private Map<FaultRef, long[]> collectFaults(List<Runs> runs, int regionIndex, long[] counts) {
@@ -199,40 +209,6 @@ final class FamilyDivider {
         return null;
     }
 
-    /** The tests that {@code target} needs may be true only because of faults that it does not reach. */
-    private @Nullable List<Family> splitForTests(Runs target, Blame blame) {
-        if (mayFailWithin(target.mask)) {
-            return null;
-        }
-        for (Counter counter : blame.counters) {
-            List<Family> parts = separateAdding(counter);
-            if (parts != null) {
-                return parts;
-            }
-        }
-        return divideRegion(fullMask);
-    }
-
-    /** Returns whether the injected faults and the regions of {@code mask} may fail without the rest of the family. */
-    private boolean mayFailWithin(int mask) {
-        Analysis base = analyzeWithin(mask);
-        return !base.listFailing(base.family.getFullMask()).isEmpty();
-    }
-
-    private Analysis analyzeWithin(int mask) {
-        List<Family.Region> kept = new ArrayList<>();
-        for (int region = 0; region < family.regions().size(); region++) {
-            if (Family.getCount(mask, region) > 0 || family.getFaults(region).size == 1) {
-                kept.add(family.regions().get(region));
-            }
-        }
-        Family smaller = new Family(family.classes(), family.injected(), List.of(), kept, 0);
-        int smallerMask = smaller.getFullMask();
-        Analysis base = new Analysis(analysis.evaluator, smaller, each -> each == smallerMask, null);
-        base.narrowWhile(() -> !base.listFailing(smallerMask).isEmpty());
-        return base;
-    }
-
     /** Separates the faults of a region that cause further additions to {@code counter}. */
     private @Nullable List<Family> separateAdding(Counter counter) {
         int baseMask = family.getCertainMask();
@@ -258,15 +234,19 @@ final class FamilyDivider {
         return index.isOpenAttribute(variable, family.classes());
     }
 
-    /** Divides on the candidate, attribute test or region of {@code mask} that has the highest score. */
-    private List<Family> splitByBlame(Blame blame, int mask) {
+    /**
+     * Divides on the candidate, attribute test or region of {@code mask} that has the highest score. Returns null if there is none.
+     *
+     * @param prefersRegions whether to divide the classes only once each region has one fault
+     */
+    private @Nullable List<Family> splitByBlame(Blame blame, int mask, boolean prefersRegions) {
         List<Family> parts = PoolSplits.splitByBlame(family, blame);
         if (parts != null) {
             return parts;
         }
         int attribute = blame.chooseVariable(this::isOpenAttribute);
-        double bestScore = attribute < 0 ? -1 : blame.getScore(attribute);
-        int bestMask = 0;
+        double bestScore = attribute < 0 ? 0 : blame.getScore(attribute);
+        int bestMask = attribute < 0 || prefersRegions ? mask : 0;
         for (int region = 0; region < family.regions().size(); region++) {
             double score = family.regions().get(region).count() > 1 ? Double.MAX_VALUE : blame.regionScores[region];
             if (Family.getCount(mask, region) > 0 && family.getFaults(region).size > 1 && score > bestScore) {
@@ -275,17 +255,7 @@ final class FamilyDivider {
             }
         }
         parts = divideRegion(bestMask);
-        if (parts != null) {
-            return parts;
-        }
-        if (attribute >= 0) {
-            return splitOnAttribute(attribute);
-        } else if (mask == fullMask) {
-            return splitBlindly();
-        }
-        // The runs that reach fewer faults are only a guess, and may fail for no reason that the family has.
-        analysis.listRuns(fullMask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        return splitByBlame(blame, fullMask);
+        return parts == null && attribute >= 0 ? splitOnAttribute(attribute) : parts;
     }
 
     private List<Family> splitOnAttribute(int variable) {
@@ -411,6 +381,7 @@ final class FamilyDivider {
             }
         }
         failing.forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        return splitByBlame(blame, 0);
+        List<Family> parts = splitByBlame(blame, 0, false);
+        return parts == null ? splitBlindly() : parts;
     }
 }

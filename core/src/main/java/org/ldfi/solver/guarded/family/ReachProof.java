@@ -65,7 +65,7 @@ final class ReachProof {
 
     private static List<Runs> listNarrowedRuns(Evaluator evaluator, Family family, IntPredicate isCovered) {
         Analysis analysis = new Analysis(evaluator, family, isCovered, null);
-        analysis.narrowWhile(() -> true);
+        analysis.narrowAllTests();
         return analysis.listCovered();
     }
 
