@@ -16,13 +16,15 @@ import org.ldfi.solver.guarded.proto.SetScope;
  * <p>It is a portfolio of searches. The first uses the bounds. If that takes long, an enumeration gets equal work beside it, and the
  * first of them to end cancels the other. With the perturbation analysis that enumeration covers only the sets with a shared fault.
  * If it ends first, the same two methods then compete for the sets of path faults.
+ *
+ * <p>Where the family search applies, it is the first, and the bounds are its competitor.
  */
 final class JobBatch {
     static final long MIN_BOUNDS_WORK = 2_000_000;
 
     private static final int JOBS_PER_WORKER = 2;
     private static final long WORK_LIMIT_DIVISOR = 50;
-    private static final long MIN_EARLY_REPORT_WORK = 1_000_000_000;
+    private static final long MIN_EARLY_REPORT_WORK = 200_000_000;
     private static final int MIN_EARLY_REPORT_JOBS = 256;
 
     /** The bounds work alone until they have cost this share of the estimate for the perturbation analysis. */
@@ -155,10 +157,9 @@ final class JobBatch {
         } else if (candidateCount == 0 || template.getEnumerates()) {
             if (tree.isComplete()) {
                 finishSearch(tree);
-            } else if (trees.size() == 1
-                    && !answer.getSearchesFamilies()
-                    && !tree.template.getEnumerates()
-                    && tree.hasPendingJob()) {
+            } else if (trees.size() == 1 && tree.isSearchingFamilies()) {
+                startBoundsIfDue(tree);
+            } else if (trees.size() == 1 && !tree.template.getEnumerates() && tree.hasPendingJob()) {
                 startEnumerationIfDue(tree);
             }
             openPendingJobs();
@@ -190,6 +191,13 @@ final class JobBatch {
                     template.toBuilder().setScope(SetScope.ONLY_PATH_FAULTS).build(),
                     partCount));
             startEnumeration();
+        }
+    }
+
+    /** The bounds are much quicker on a hardened system whose counters are far from their limits. */
+    private void startBoundsIfDue(JobTree families) {
+        if (families.getWorkCount() > template.getWorkLimit()) {
+            trees.add(new JobTree(context, template.toBuilder().setKnowsSmallerSets(false).build(), 1));
         }
     }
 

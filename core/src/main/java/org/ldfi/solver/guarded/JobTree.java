@@ -29,6 +29,17 @@ final class JobTree {
     /** How much longer a unit of work takes with the bounds than without. */
     private static final int BOUNDS_TIME_FACTOR = 2;
 
+    /** The same for the family search. */
+    private static final int FAMILY_TIME_FACTOR = 3;
+
+    /**
+     * Where the bounds beat the family search, they mostly need less than this work, about five CPU minutes. Past it the family search gets
+     * {@link #FAMILY_TIME_RATIO} times their time.
+     */
+    private static final long EQUAL_FAMILY_WORK = 1_500_000_000;
+
+    private static final int FAMILY_TIME_RATIO = 6;
+
     final Job template;
 
     private final StrategyContext context;
@@ -40,6 +51,7 @@ final class JobTree {
     private final List<JobAnswer> answers = new ArrayList<>();
     private long workCount;
     private long setCount;
+    private boolean searchesFamilies;
 
     /** Opens {@code partCount} jobs that divide the rules, the rechecked sets, or the samples of an audit. */
     JobTree(StrategyContext context, Job template, int partCount) {
@@ -83,8 +95,16 @@ final class JobTree {
 
     /** Returns the work so far and an estimate for the open jobs, less the work that any search needs to list the same sets. */
     long estimateAssignedWork() {
+        if (searchesFamilies) {
+            long work = FAMILY_TIME_FACTOR * workCount + openJobs.size() * template.getWorkLimit() / 2;
+            return Math.min(work, EQUAL_FAMILY_WORK + (work - EQUAL_FAMILY_WORK) / FAMILY_TIME_RATIO);
+        }
         long work = workCount - setCount * WORK_PER_FAILING_SET + openJobs.size() * template.getWorkLimit() / 2;
         return template.getEnumerates() ? work : BOUNDS_TIME_FACTOR * work;
+    }
+
+    boolean isSearchingFamilies() {
+        return searchesFamilies;
     }
 
     double getDecidedShare() {
@@ -109,6 +129,7 @@ final class JobTree {
     void acceptAnswer(long jobId, JobAnswer answer) {
         Job job = openJobs.remove(jobId);
         workCount += answer.getWorkCount();
+        searchesFamilies |= answer.getSearchesFamilies();
         if (answer.getFailingSetCount() > 0) {
             answers.add(answer.toBuilder().clearSubproblems().build());
             setCount += answer.getFailingSetCount();

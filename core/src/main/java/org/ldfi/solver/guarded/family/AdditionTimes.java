@@ -1,7 +1,6 @@
 package org.ldfi.solver.guarded.family;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
 import org.ldfi.lineage.graph.Derivation;
@@ -15,37 +14,36 @@ import org.ldfi.solver.guarded.family.Runs.Span;
  * @param earliestMs no run makes its i-th addition before element i, or more additions than there are elements
  * @param latestMs every run has made i + 1 additions by element i
  * @param latestFromEndMs the same, counted from the end of the run
- * @param next the memo of another counter for the same runs
  */
-record AdditionTimes(
-        @Nullable Counter counter,
-        long[] earliestMs,
-        long[] latestMs,
-        long[] latestFromEndMs,
-        @Nullable AdditionTimes next) {
+record AdditionTimes(int counterIndex, long[] earliestMs, long[] latestMs, long[] latestFromEndMs) {
     static final long[] NO_TIMES = {};
 
-    static final AdditionTimes NONE = new AdditionTimes(null, NO_TIMES, NO_TIMES, NO_TIMES, null);
+    static final AdditionTimes NONE = new AdditionTimes(-1, NO_TIMES, NO_TIMES, NO_TIMES);
+
+    /** The runs near the root add to hundreds of counters, of which a family blames a few. */
+    private static final int MAX_MEMO_SIZE = 32;
 
     private static final long[] AT_START = {0};
 
     static AdditionTimes getTimes(Runs runs, Counter counter) {
-        if (runs instanceof Span span && span.isWithout(counter)) {
+        long bit = counter.getFilterBit();
+        if (((runs.addFilter | runs.trueFilter) & bit) == 0 || (runs instanceof Span span && span.isWithout(counter))) {
             return NONE;
         }
-        for (AdditionTimes memo = runs.additionTimes; memo != null; memo = memo.next) {
-            if (memo.counter == counter) {
-                return memo;
-            }
-        }
-        if (Counts.getMax(Counts.getRange(runs.counts, counter.index)) == 0
-                && (runs.testFilter & counter.getFilterBit()) == 0
-                && !(runs instanceof Span span && span.child instanceof Child.CounterTest)) {
+        AdditionTimes[] memo = runs.additionTimes;
+        AdditionTimes times = memo == null ? null : memo[counter.index & memo.length - 1];
+        if (times != null && times.counterIndex == counter.index) {
+            return times;
+        } else if ((runs.trueFilter & bit) == 0 && Counts.getMax(Counts.getRange(runs.counts, counter.index)) == 0) {
             return NONE;
         }
-        AdditionTimes times =
-                runs instanceof Span span ? computeSpanTimes(span, counter) : computePairTimes((Pair) runs, counter);
-        runs.additionTimes = times;
+        times = runs instanceof Span span ? computeSpanTimes(span, counter) : computePairTimes((Pair) runs, counter);
+        if (memo == null) {
+            // A direct-mapped table with room for the few counters that are narrowed together.
+            memo = new AdditionTimes[Math.min(MAX_MEMO_SIZE, Integer.highestOneBit(2 * runs.counts.length + 1))];
+            runs.additionTimes = memo;
+        }
+        memo[counter.index & memo.length - 1] = times;
         return times;
     }
 
@@ -57,15 +55,14 @@ record AdditionTimes(
                     : takeEarlier(inner.latestMs, shiftTimes(inner.latestFromEndMs, span.operandMaxMs));
             latest = shiftTimes(latest, span.offsetMs);
             return new AdditionTimes(
-                    counter,
+                    counter.index,
                     shiftTimes(inner.earliestMs, span.offsetMs),
                     latest,
                     span.isDetached
                             ? shiftTimes(latest, -span.minMs)
-                            : shiftTimes(inner.latestFromEndMs, -span.getTailMs()),
-                    span.additionTimes);
+                            : shiftTimes(inner.latestFromEndMs, -span.getTailMs()));
         }
-        long[] times = span.child instanceof Child.CounterAdd ? AT_START : NO_TIMES;
+        long[] times = span.child instanceof Child.CounterAdd add && add.counter == counter ? AT_START : NO_TIMES;
         long[] certain = times;
         if (span.child instanceof Child.CounterTest test
                 && test.counter == counter
@@ -77,7 +74,7 @@ record AdditionTimes(
             certain = new long[test.atLeast];
             Arrays.fill(certain, -1);
         }
-        return new AdditionTimes(counter, times, certain, certain, span.additionTimes);
+        return new AdditionTimes(counter.index, times, certain, certain);
     }
 
     private static AdditionTimes computePairTimes(Pair pair, Counter counter) {
@@ -87,28 +84,25 @@ record AdditionTimes(
         return switch (pair.operator) {
             case UNION ->
                 new AdditionTimes(
-                        counter,
+                        counter.index,
                         takeEarlier(left.earliestMs, right.earliestMs),
                         takeLater(left.latestMs, right.latestMs),
-                        takeLater(left.latestFromEndMs, right.latestFromEndMs),
-                        pair.additionTimes);
+                        takeLater(left.latestFromEndMs, right.latestFromEndMs));
             case SEQUENCE ->
                 new AdditionTimes(
-                        counter,
+                        counter.index,
                         mergeTimes(left.earliestMs, shiftTimes(right.earliestMs, pair.left.minMs), limit),
                         mergeTimes(left.latestMs, shiftTimes(right.latestMs, pair.left.maxMs), limit),
-                        mergeTimes(shiftTimes(left.latestFromEndMs, -pair.right.minMs), right.latestFromEndMs, limit),
-                        pair.additionTimes);
+                        mergeTimes(shiftTimes(left.latestFromEndMs, -pair.right.minMs), right.latestFromEndMs, limit));
             case PARALLEL ->
                 new AdditionTimes(
-                        counter,
+                        counter.index,
                         mergeTimes(left.earliestMs, right.earliestMs, limit),
                         mergeTimes(left.latestMs, right.latestMs, limit),
                         mergeTimes(
                                 takeEarlier(left.latestFromEndMs, shiftTimes(left.latestMs, -pair.minMs)),
                                 takeEarlier(right.latestFromEndMs, shiftTimes(right.latestMs, -pair.minMs)),
-                                limit),
-                        pair.additionTimes);
+                                limit));
         };
     }
 

@@ -401,6 +401,7 @@ final class Evaluator {
         Counter counter = ((Child.CounterAdd) child).counter;
         Span added = Span.createLeaf(child, ResultTable.OK, 0);
         added.counts = counter.getTestCount() == 0 ? Counts.NONE : new long[] {Counts.packRange(counter.index, 1, 1)};
+        added.addFilter = counter.getFilterBit();
         return RunTable.of(ResultTable.OK, added);
     }
 
@@ -433,6 +434,7 @@ final class Evaluator {
         for (int resultBit = MAY_BE_FALSE; resultBit <= MAY_BE_TRUE; resultBit++) {
             if ((possible & resultBit) != 0) {
                 Span span = Span.createLeaf(test, resultBit == MAY_BE_TRUE ? ResultTable.TRUE : ResultTable.FALSE, 0);
+                span.trueFilter = resultBit == MAY_BE_TRUE && !test.isFinal ? test.counter.getFilterBit() : 0;
                 if (possible == PathTree.BOTH_BITS) {
                     span.variable = test.counter.variable;
                     span.testFilter = test.counter.getFilterBit();

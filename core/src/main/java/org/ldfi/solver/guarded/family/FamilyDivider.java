@@ -83,7 +83,7 @@ final class FamilyDivider {
     }
 
     private List<Family> divideByTarget(Runs target, Blame blame) {
-        Analysis subsets = findUndecidedSubsets();
+        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty() || Boolean.getBoolean("always") ? findUndecidedSubsets() : analysis;
         List<Family> parts = subsets == analysis ? null : divideForSubsets(subsets);
         parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
         if (parts == null) {
@@ -99,16 +99,16 @@ final class FamilyDivider {
         } else if (family.pools().isEmpty() && !ClassSets.containsAll(undecidedClasses, family.classes())) {
             return family.splitClasses(undecidedClasses);
         }
-        parts = target.mask != fullMask ? restrictToFailing() : null;
-        parts = parts == null ? separateReached(others) : parts;
-        for (int index = 0; parts == null && index < blame.counters.size(); index++) {
+        boolean needsTests = !blame.counters.isEmpty();
+        parts = !needsTests && target.mask == fullMask ? separateReached(others) : null;
+        for (int index = 0; parts == null && target.mask != fullMask && index < blame.counters.size(); index++) {
             parts = separateAdding(blame.counters.get(index));
         }
         if (parts != null) {
             return parts;
         }
         analysis.listRuns(fullMask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        parts = splitByBlame(blame, fullMask, !blame.counters.isEmpty() && target.mask != fullMask);
+        parts = splitByBlame(blame, fullMask, needsTests && target.mask != fullMask);
         return parts == null ? splitBlindly() : parts;
     }
 
@@ -154,7 +154,7 @@ final class FamilyDivider {
                 return family.splitClasses(classes);
             }
         }
-        parts = separateReached(subsets.listOthers(mask));
+        parts = blame.counters.isEmpty() ? separateReached(subsets.listOthers(mask)) : null;
         if (parts != null) {
             return parts;
         }

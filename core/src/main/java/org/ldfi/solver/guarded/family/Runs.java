@@ -39,11 +39,15 @@ abstract sealed class Runs {
     /** A filter of the counters that have an undecided test in some run. */
     long testFilter;
 
+    /** Filters of the counters that some run adds to, and of those that every run tests as true. */
+    long addFilter;
+
+    long trueFilter;
+
     /** It is greater than the height of each operand. */
     int height;
 
-    @Nullable
-    AdditionTimes additionTimes;
+    AdditionTimes @Nullable [] additionTimes;
 
     static long addTimes(long firstMs, long secondMs) {
         return Math.min(Derivation.NEVER_MS, firstMs + secondMs);
@@ -73,6 +77,8 @@ abstract sealed class Runs {
             undetermined = left.undetermined || right.undetermined;
             mayHaveFailedCall = left.mayHaveFailedCall || right.mayHaveFailedCall;
             testFilter = left.testFilter | right.testFilter;
+            addFilter = left.addFilter | right.addFilter;
+            trueFilter = operator == Operator.UNION ? left.trueFilter & right.trueFilter : left.trueFilter | right.trueFilter;
             height = Math.max(left.height, right.height) + 1;
         }
 
@@ -195,6 +201,8 @@ abstract sealed class Runs {
             span.undetermined = operand.undetermined;
             span.mayHaveFailedCall = operand.mayHaveFailedCall || (child instanceof Child.Rpc && result != ResultTable.OK);
             span.testFilter = operand.testFilter;
+            span.addFilter = operand.addFilter;
+            span.trueFilter = operand.trueFilter;
             span.height = operand.height + 1;
             return span;
         }
