@@ -197,7 +197,8 @@ final class JobBatch {
     /** The bounds are much quicker on a hardened system whose counters are far from their limits. */
     private void startBoundsIfDue(JobTree families) {
         if (families.getWorkCount() > template.getWorkLimit()) {
-            trees.add(new JobTree(context, template.toBuilder().setKnowsSmallerSets(false).build(), 1));
+            trees.add(new JobTree(
+                    context, template.toBuilder().setKnowsSmallerSets(false).build(), 1));
         }
     }
 

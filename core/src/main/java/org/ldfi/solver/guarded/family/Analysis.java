@@ -25,9 +25,14 @@ final class Analysis {
     private static final int MAX_NARROWING_ROUNDS = 12;
 
     /** Candidates make retries possible everywhere, so the paths below are many, and their tests can rarely be decided. */
-    private static final int MAX_VISITS_WITH_CANDIDATES = Integer.getInteger("visits", 5000);
+    private static final int MAX_VISITS_WITH_CANDIDATES = 5000;
 
     private static final int MAX_VISITS = 100_000;
+
+    /** With breakers on every call, families pass with up to about 100 candidates, which open some 30 counters. */
+    private static final int MAX_CROWDED_CANDIDATES = 112;
+
+    private static final int MAX_UNCROWDED_COUNTERS = 48;
 
     final Evaluator evaluator;
     final Family family;
@@ -56,7 +61,17 @@ final class Analysis {
     }
 
     /** The test results of a family, which cover the runs of its parts that reach all faults. */
-    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<CounterModule> modules, int neededParts, int partCount) {}
+    record Hint(
+            Int2ObjectMap<PathTree> testResults,
+            int candidateCount,
+            List<CounterModule> modules,
+            int neededParts,
+            int partCount) {
+        /** Returns whether so many candidates open so many counters that evaluating {@code part} is slow, and will not decide it. */
+        boolean isCrowded(Family part) {
+            return part.countCandidates() > MAX_CROWDED_CANDIDATES && testResults.size() > MAX_UNCROWDED_COUNTERS;
+        }
+    }
 
     /**
      * @param isCovered accepts the masks of the runs that the analysis is about. Other runs are only a guess.
@@ -66,7 +81,7 @@ final class Analysis {
         this.evaluator = evaluator;
         this.family = family;
         this.isCovered = isCovered;
-        if (hint != null && hint.candidateCount - family.countCandidates() <= Integer.getInteger("close", 1)) {
+        if (hint != null && hint.candidateCount - family.countCandidates() <= 1) {
             // Most rules are cached with the results of a family that is so similar.
             testResults.putAll(hint.testResults);
             evaluateRoots();
@@ -153,7 +168,8 @@ final class Analysis {
         int mask = family.getFullMask();
         while (!listFailing(mask).isEmpty()) {
             if (!closeUnreachedCounters()) {
-                Blame blame = new Blame(evaluator.meter, family.classes()).addRuns(listFailing(mask).get(0), Blame.Preference.FEWEST_ASSUMPTIONS);
+                Blame blame = new Blame(evaluator.meter, family.classes())
+                        .addRuns(listFailing(mask).get(0), Blame.Preference.FEWEST_ASSUMPTIONS);
                 if (!narrowForBlame(blame)) {
                     return true;
                 }
@@ -232,7 +248,7 @@ final class Analysis {
 
     /** Returns whether it has decided a further test of {@code counters}, which must be open. */
     boolean narrowTests(Collection<Counter> counters) {
-        if (narrowingCount == MAX_NARROWING_ROUNDS || (family.countCandidates() > Integer.getInteger("big", 160) && testResults.size() > 24)) {
+        if (narrowingCount == MAX_NARROWING_ROUNDS || getHint().isCrowded(family)) {
             return false;
         }
         boolean hasChanged = false;

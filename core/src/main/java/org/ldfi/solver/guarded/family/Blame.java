@@ -212,11 +212,12 @@ final class Blame {
             long selected = span.selectedCounts & Long.MAX_VALUE;
             int index = Counts.getCounterIndex(selected);
             boolean needsMore = Counts.getMin(selected) > Counts.getMin(Counts.getRange(operand.counts, index));
-            return walkRuns(operand, preference, counterIndex, score) | walkRuns(
-                    operand,
-                    needsMore ? Preference.MOST_ADDITIONS : Preference.FEWEST_ADDITIONS,
-                    index,
-                    ADDITION_SCORE);
+            return walkRuns(operand, preference, counterIndex, score)
+                    | walkRuns(
+                            operand,
+                            needsMore ? Preference.MOST_ADDITIONS : Preference.FEWEST_ADDITIONS,
+                            index,
+                            ADDITION_SCORE);
         } else if (span.operandMinMs > operand.minMs && (preference == Preference.FEWEST_ASSUMPTIONS || prefersTime)) {
             return walkRuns(operand, Preference.LONGEST, -1, score);
         } else if (span.operandMaxMs < operand.maxMs && preference == Preference.SHORTEST) {

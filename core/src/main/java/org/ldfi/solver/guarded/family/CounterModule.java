@@ -73,16 +73,20 @@ record CounterModule(long passingCounts, List<Child> chain, Rule rule, PathTree 
     static @Nullable CounterModule findModule(Analysis analysis, Runs failing) {
         Family family = analysis.family;
         GraphIndex index = analysis.evaluator.index;
-        if (analysis.listOpenCounters().stream().filter(open -> !open.hasFinalTest()).count() > MAX_OPEN_COUNT) {
+        if (analysis.listOpenCounters().stream()
+                        .filter(open -> !open.hasFinalTest())
+                        .count()
+                > MAX_OPEN_COUNT) {
             return null;
         }
         for (long usualCounts : index.usualFinalCounts) {
             Counter counter = index.graph.getCounters().get(Counts.getCounterIndex(usualCounts));
             if (isDisjoint(failing, usualCounts) && !analysis.hasModule(counter)) {
                 CounterModule guess = createModule(index, usualCounts, findChain(analysis.listCovered(), counter));
-                CounterModule module = guess != null && guess.isViolatedBy(failing, family.classes()) && isUseful(guess, family)
-                        ? proveModule(analysis.evaluator, family, counter)
-                        : null;
+                CounterModule module =
+                        guess != null && guess.isViolatedBy(failing, family.classes()) && isUseful(guess, family)
+                                ? proveModule(analysis.evaluator, family, counter)
+                                : null;
                 if (isUseful(module, family)) {
                     return module;
                 }

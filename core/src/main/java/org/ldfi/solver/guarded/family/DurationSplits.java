@@ -13,7 +13,7 @@ import org.ldfi.solver.guarded.family.Runs.Span;
  */
 final class DurationSplits extends Descent<Boolean> {
     /** A range that is narrower than its end divided by this comes from request classes rather than from timeouts. */
-    private static final int MIN_WIDTH_DIVISOR = Integer.getInteger("width", 8);
+    private static final int MIN_WIDTH_DIVISOR = 8;
 
     private final int regionIndex;
     private @Nullable Runs widest;

@@ -83,7 +83,11 @@ final class FamilyDivider {
     }
 
     private List<Family> divideByTarget(Runs target, Blame blame) {
-        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty() || Boolean.getBoolean("always") ? findUndecidedSubsets() : analysis;
+        if (analysis.getHint().isCrowded(family)) {
+            List<Family> parts = PoolSplits.splitByBlame(family, blame);
+            return parts == null ? PoolSplits.halveLargest(family) : parts;
+        }
+        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty() ? findUndecidedSubsets() : analysis;
         List<Family> parts = subsets == analysis ? null : divideForSubsets(subsets);
         parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
         if (parts == null) {
@@ -121,10 +125,14 @@ final class FamilyDivider {
         for (int part = -1; part < family.regions().size(); part++) {
             Family larger = smallest.family;
             boolean isDivisible = part < 0 ? !larger.pools().isEmpty() : larger.getFaults(part).size > 1;
-            // With pools, evaluating the subsets costs as much as the family, and it is rarely the regions that are not needed.
-            isDivisible &= part < 0 || larger.pools().isEmpty() || Boolean.getBoolean("pooled");
-            Family smaller = !isDivisible || analysis.isNeeded(part) ? null : part < 0 ? larger.withPools(List.of()) : larger.withoutRegion(part);
-            if (smaller != null && (smaller.injected().length + smaller.pools().size() > 0 || smaller.getFullMask() != 0)) {
+            // With pools, evaluating the subsets costs as much as the family, and it is rarely the regions that are not
+            // needed.
+            isDivisible &= part < 0 || larger.pools().isEmpty();
+            Family smaller = !isDivisible || analysis.isNeeded(part)
+                    ? null
+                    : part < 0 ? larger.withPools(List.of()) : larger.withoutRegion(part);
+            if (smaller != null
+                    && (smaller.injected().length + smaller.pools().size() > 0 || smaller.getFullMask() != 0)) {
                 int mask = smaller.getFullMask();
                 Analysis subsets = new Analysis(analysis.evaluator, smaller, each -> each == mask, null);
                 if (subsets.mayFailAfterNarrowing()) {
@@ -332,7 +340,8 @@ final class FamilyDivider {
         Cause cause = outcome.cause();
         if (cause == null) {
             SlowestCalls.Delay delay = outcome.delay();
-            List<Family> parts = delay == null ? null : delay.isTied() ? divideRegion(delay.mask()) : halveRegion(delay.mask());
+            List<Family> parts =
+                    delay == null ? null : delay.isTied() ? divideRegion(delay.mask()) : halveRegion(delay.mask());
             return parts != null ? parts : splitByDifferences(outcome.differences(), delay == null);
         }
         ReachProof.Gap gap = ReachProof.findGap(analysis.evaluator, family);

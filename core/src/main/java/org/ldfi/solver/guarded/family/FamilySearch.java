@@ -26,7 +26,7 @@ public final class FamilySearch {
     private static final int HEAP_DIVISOR = 8;
 
     /** A larger cache gains little, and each collection would copy it. */
-    private static final long MAX_CACHED_NODE_COUNT = Long.getLong("cache", 400_000);
+    private static final long MAX_CACHED_NODE_COUNT = 200_000;
 
     private final GraphIndex index;
     private final WorkMeter meter;
@@ -86,8 +86,11 @@ public final class FamilySearch {
         if (family.isEmpty() || family.countMinCrashes(index::isCrash) > index.maxCrashes) {
             return List.of();
         }
-        List<Family> parts;
         Analysis.Hint hint = task.hint;
+        if (hint != null && hint.isCrowded(family)) {
+            return createTasks(family, PoolSplits.halveLargest(family), hint, known);
+        }
+        List<Family> parts;
         try {
             evaluator.cache.startFamily();
             int fullMask = family.getFullMask();
@@ -100,6 +103,11 @@ public final class FamilySearch {
             parts = PoolSplits.splitByBlame(family, blame);
             parts = parts == null ? PoolSplits.halveLargest(family) : parts;
         }
+        return createTasks(family, parts, hint, known);
+    }
+
+    private static List<Task> createTasks(
+            Family family, List<Family> parts, Analysis.@Nullable Hint hint, KnownFailures known) {
         List<Task> tasks = new ArrayList<>();
         for (Family part : parts) {
             tasks.add(new Task(known.removeCompletions(part, family.injected().length), hint));

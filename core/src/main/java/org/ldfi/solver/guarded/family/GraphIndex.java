@@ -100,10 +100,14 @@ public final class GraphIndex {
                 .toArray();
         usualFinalCounts = graph.getCounterTests().stream()
                 .filter(test -> test.isFinal)
-                .collect(Collectors.groupingBy(test -> test.counter.index, TreeMap::new, Collectors.summarizingInt(test -> test.atLeast)))
+                .collect(Collectors.groupingBy(
+                        test -> test.counter.index, TreeMap::new, Collectors.summarizingInt(test -> test.atLeast)))
                 .entrySet()
                 .stream()
-                .mapToLong(entry -> guessPassingCounts(entry.getKey(), entry.getValue().getMin(), entry.getValue().getMax()))
+                .mapToLong(entry -> guessPassingCounts(
+                        entry.getKey(),
+                        entry.getValue().getMin(),
+                        entry.getValue().getMax()))
                 .toArray();
         Scope root = new Scope(
                 Set.of(graph.getRoot()),

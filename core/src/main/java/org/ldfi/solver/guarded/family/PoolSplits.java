@@ -13,7 +13,7 @@ final class PoolSplits {
     private static final int SIMILAR_SCORE_FACTOR = 8;
 
     /** In a pool of at most this size a lone blamed candidate is taken out; a larger pool is halved. */
-    private static final int MAX_PEELED_SIZE = Integer.getInteger("single", 4);
+    private static final int MAX_PEELED_SIZE = 4;
 
     private PoolSplits() {}
 

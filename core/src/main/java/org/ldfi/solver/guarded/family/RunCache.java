@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunCache {
     /** The parts of a family use most of its entries once. An entry that more families use is likely to stay useful. */
-    private static final int MIN_USES_FOR_TENURE = Integer.getInteger("uses", 3);
+    private static final int MIN_USES_FOR_TENURE = 3;
 
-    private static final int RECENT_NODE_COUNT = Integer.getInteger("recent", 30_000);
+    private static final int RECENT_NODE_COUNT = 30_000;
 
     /** The nodes that an entry of one table is taken to keep reachable. */
     private static final int NODES_PER_RUNS = 6;

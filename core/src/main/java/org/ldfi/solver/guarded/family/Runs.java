@@ -78,7 +78,9 @@ abstract sealed class Runs {
             mayHaveFailedCall = left.mayHaveFailedCall || right.mayHaveFailedCall;
             testFilter = left.testFilter | right.testFilter;
             addFilter = left.addFilter | right.addFilter;
-            trueFilter = operator == Operator.UNION ? left.trueFilter & right.trueFilter : left.trueFilter | right.trueFilter;
+            trueFilter = operator == Operator.UNION
+                    ? left.trueFilter & right.trueFilter
+                    : left.trueFilter | right.trueFilter;
             height = Math.max(left.height, right.height) + 1;
         }
 
@@ -199,7 +201,8 @@ abstract sealed class Runs {
             span.assumptionCount = operand.assumptionCount;
             span.needsSelection = operand.needsSelection || fromMs > operand.minMs;
             span.undetermined = operand.undetermined;
-            span.mayHaveFailedCall = operand.mayHaveFailedCall || (child instanceof Child.Rpc && result != ResultTable.OK);
+            span.mayHaveFailedCall =
+                    operand.mayHaveFailedCall || (child instanceof Child.Rpc && result != ResultTable.OK);
             span.testFilter = operand.testFilter;
             span.addFilter = operand.addFilter;
             span.trueFilter = operand.trueFilter;

@@ -33,7 +33,14 @@ final class SlowestCalls {
      * @param mask has bits for the regions whose faults may decide the name
      * @param isTied whether the name differs because the ranges do not show which child is the longest
      */
-    record Delay(@Nullable String callName, boolean mayBeAbsent, long minMs, long maxMs, String childName, int mask, boolean isTied) {
+    record Delay(
+            @Nullable String callName,
+            boolean mayBeAbsent,
+            long minMs,
+            long maxMs,
+            String childName,
+            int mask,
+            boolean isTied) {
         Delay inSpan(Span span, String name) {
             return new Delay(callName, mayBeAbsent, span.minMs, span.maxMs, name, mask, isTied);
         }
@@ -77,9 +84,7 @@ final class SlowestCalls {
             return new Delay(name, false, span.minMs, span.maxMs, rpc.spec.name(), mask, inner.isTied);
         }
         Delay inner = span.operand == null ? NONE : findDelay(span.operand);
-        return span.child == null || inner.callName == null
-                ? inner
-                : inner.inSpan(span, span.child.spec.name());
+        return span.child == null || inner.callName == null ? inner : inner.inSpan(span, span.child.spec.name());
     }
 
     private Delay findInPair(Pair pair) {
@@ -92,14 +97,22 @@ final class SlowestCalls {
         Delay right = findDelay(pair.right);
         if (left.callName == null || right.callName == null) {
             Delay only = left.callName == null ? right : left;
-            return isUnion ? new Delay(only.callName, true, only.minMs, only.maxMs, only.childName, only.mask, only.isTied) : only;
+            return isUnion
+                    ? new Delay(only.callName, true, only.minMs, only.maxMs, only.childName, only.mask, only.isTied)
+                    : only;
         }
         String name = left.callName.equals(right.callName) ? left.callName : VARIOUS;
         String childName = left.childName.equals(right.childName) ? left.childName : VARIOUS;
         long maxMs = Math.max(left.maxMs, right.maxMs);
         if (isUnion) {
             return new Delay(
-                    name, left.mayBeAbsent || right.mayBeAbsent, Math.min(left.minMs, right.minMs), maxMs, childName, left.mask | right.mask, left.isTied || right.isTied);
+                    name,
+                    left.mayBeAbsent || right.mayBeAbsent,
+                    Math.min(left.minMs, right.minMs),
+                    maxMs,
+                    childName,
+                    left.mask | right.mask,
+                    left.isTied || right.isTied);
         }
         boolean hasNames = !left.childName.equals(VARIOUS) && !right.childName.equals(VARIOUS);
         int order =
@@ -110,7 +123,13 @@ final class SlowestCalls {
             return right;
         }
         return new Delay(
-                name, left.mayBeAbsent && right.mayBeAbsent, Math.min(left.minMs, right.minMs), maxMs, childName, left.mask | right.mask, true);
+                name,
+                left.mayBeAbsent && right.mayBeAbsent,
+                Math.min(left.minMs, right.minMs),
+                maxMs,
+                childName,
+                left.mask | right.mask,
+                true);
     }
 
     private static boolean isSlower(Delay delay, Delay other, boolean winsTies) {

@@ -79,10 +79,12 @@ final class TestOrder extends Descent<TestOrder.Outside> {
 
     @Override
     Outside joinContexts(Outside left, Outside right) {
-        return left == right ? left : new Outside(
-                takeEarlier(left.earliestMs, right.earliestMs),
-                takeEarlier(left.followingMs, right.followingMs),
-                takeLater(left.latestMs, right.latestMs));
+        return left == right
+                ? left
+                : new Outside(
+                        takeEarlier(left.earliestMs, right.earliestMs),
+                        takeEarlier(left.followingMs, right.followingMs),
+                        takeLater(left.latestMs, right.latestMs));
     }
 
     @Override
@@ -137,10 +139,12 @@ final class TestOrder extends Descent<TestOrder.Outside> {
 
     private Outside addConcurrent(Outside outside, Runs sibling) {
         AdditionTimes times = getTimes(sibling, counter);
-        return times == AdditionTimes.NONE ? outside : new Outside(
-                mergeTimes(outside.earliestMs, times.earliestMs(), limit),
-                outside.followingMs,
-                mergeTimes(outside.latestMs, times.latestMs(), limit));
+        return times == AdditionTimes.NONE
+                ? outside
+                : new Outside(
+                        mergeTimes(outside.earliestMs, times.earliestMs(), limit),
+                        outside.followingMs,
+                        mergeTimes(outside.latestMs, times.latestMs(), limit));
     }
 
     private void visitSpan(Span span, AttemptPath path, Outside outside) {
