@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,13 +86,16 @@ public final class ReportBuilder {
                         .thenComparingInt(finding -> finding.faults().size())
                         .thenComparingInt(finding -> -finding.affectedRequestCount()))
                 .toList();
-        ExperimentScan scan = ExperimentScan.read(directory);
-        DiagnosisFile diagnoses = DiagnosisFileUpdater.updateFile(
-                directory, groups.sortByProblem(findings), source, scan.faultFreeExperiments());
         FailingSetDiagram sets = directory.readFailingSets();
         Map<String, SetSummary> summariesById = new LinkedHashMap<>();
         findings.forEach(finding -> summariesById.put(finding.id(), new SetSummary(finding)));
-        summarizeSets(sets, summariesById);
+        // On millions of sets each of these takes about as long as the diagnoses, which they do not need.
+        CompletableFuture<Void> summarizing = CompletableFuture.runAsync(() -> summarizeSets(sets, summariesById));
+        CompletableFuture<FailingSetDiagram> setsOfAnyRequest = CompletableFuture.supplyAsync(sets::withoutRequests);
+        ExperimentScan scan = ExperimentScan.read(directory);
+        DiagnosisFile diagnoses = DiagnosisFileUpdater.updateFile(
+                directory, groups.sortByProblem(findings), source, scan.faultFreeExperiments());
+        summarizing.join();
         List<Report.Entry> entries = summariesById.values().stream()
                 .map(summary -> createEntry(summary, diagnoses, accepted, directory))
                 .toList();
@@ -108,7 +112,7 @@ public final class ReportBuilder {
                         finding -> diagnoses.findDiagnosis(finding).orElse(NO_DIAGNOSIS)),
                 entries,
                 comparison,
-                buildMap(directory, result, graph, scan, entries),
+                buildMap(directory, result, graph, setsOfAnyRequest.join(), scan, entries),
                 accepted.getUnusedAcceptances(),
                 listAbsentFindings(directory, result),
                 InferredLineageText.describeServices(directory));
@@ -118,11 +122,12 @@ public final class ReportBuilder {
             CampaignDirectory directory,
             CampaignResult result,
             CallGraph graph,
+            FailingSetDiagram sets,
             ExperimentScan scan,
             List<Report.Entry> entries) {
         ServiceMapBuilder builder = new ServiceMapBuilder(
                 graph, directory.readManifest().options().filter().toPredicate());
-        builder.addFailingSets(directory.readFailingSets());
+        builder.addFailingSets(sets);
         scan.crashedServices().forEach(builder::addService);
         for (Report.Entry entry : entries) {
             // The final check of a counter belongs to no service; the services that add to it hold the cause.

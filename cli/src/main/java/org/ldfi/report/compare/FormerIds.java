@@ -1,6 +1,7 @@
 package org.ldfi.report.compare;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,9 +21,13 @@ final class FormerIds {
                 .map(FindingRecord::id)
                 .collect(Collectors.toSet());
         Map<String, String> candidates = new HashMap<>();
-        for (FindingRecord finding : current.readResult().findings()) {
+        List<FindingRecord> findings = current.readResult().findings();
+        Set<String> currentIds = findings.stream().map(FindingRecord::id).collect(Collectors.toSet());
+        for (FindingRecord finding : findings) {
             String formerId = finding.cause().formerId();
-            if (formerId != null && baselineIds.contains(formerId)) {
+            // If both campaigns have both ids, the findings match without a comparison of their sets.
+            boolean isMatched = baselineIds.contains(finding.id()) && currentIds.contains(formerId);
+            if (formerId != null && baselineIds.contains(formerId) && !isMatched) {
                 candidates.put(finding.id(), formerId);
             }
         }

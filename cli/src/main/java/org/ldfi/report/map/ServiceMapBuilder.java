@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
@@ -63,8 +64,7 @@ public final class ServiceMapBuilder {
     }
 
     /** Adds the campaign's sets. Those with a fault at a service are counted as all sets less those without one. */
-    public void addFailingSets(FailingSetDiagram allSets) {
-        FailingSetDiagram sets = allSets.withoutRequests();
+    public void addFailingSets(FailingSetDiagram sets) {
         failingSetCount = sets.countSets();
         sets.getFaults().forEach(fault -> servicesByFault.put(fault, graph.findService(fault)));
         // A request that fails without faults has no other minimal set, whatever its services tolerate.
@@ -79,8 +79,10 @@ public final class ServiceMapBuilder {
         Map<String, Set<Fault>> faultsByService = new HashMap<>();
         servicesByFault.forEach((fault, service) -> service.ifPresent(name ->
                 faultsByService.computeIfAbsent(name, absent -> new HashSet<>()).add(fault)));
-        faultsByService.forEach(
-                (service, faults) -> countSets(getTally(service), counts, sets.countSetsWithout(faults::contains)));
+        faultsByService.entrySet().parallelStream()
+                .collect(
+                        Collectors.toMap(Map.Entry::getKey, entry -> sets.countSetsWithout(entry.getValue()::contains)))
+                .forEach((service, countsElsewhere) -> countSets(getTally(service), counts, countsElsewhere));
     }
 
     private static void countSets(Tally tally, Map<String, Long> counts, Map<String, Long> countsElsewhere) {
