@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -56,7 +57,7 @@ final class HandlerScripts {
                     .setInstance(caller.rpc().kind.instance())
                     .setInput(Objects.requireNonNull(caller.rpc().kind.input()));
         }
-        handler.children.forEach(this::addAttempts);
+        handler.children.forEach(child -> visitAttempts(child, this::addAttempt));
     }
 
     /** Returns the script for the part of {@code witnessPath} that lies inside the handler. */
@@ -116,19 +117,22 @@ final class HandlerScripts {
         return count;
     }
 
-    private void addAttempts(Child child) {
-
+    /** Visits the attempts that the handler makes in {@code child}. */
+    static void visitAttempts(Child child, Consumer<Child.Rpc> visitor) {
         if (child instanceof Child.Internal internal) {
-            internal.rule.children.forEach(this::addAttempts);
+            internal.rule.children.forEach(nested -> visitAttempts(nested, visitor));
         } else if (child instanceof Child.Deadline deadline) {
-            addAttempts(deadline.operand);
+            visitAttempts(deadline.operand, visitor);
         } else if (child instanceof Child.Rpc rpc) {
+            visitor.accept(rpc);
+        }
+    }
 
-            String callName = Invocation.getCallName(rpc.spec.name());
-            timeoutsMsByCall.put(callName, (long) rpc.kind.timeoutMs());
-            if (lastAttempts.put(callName, rpc) == null) {
-                addDefaultStub(callName, rpc);
-            }
+    private void addAttempt(Child.Rpc rpc) {
+        String callName = Invocation.getCallName(rpc.spec.name());
+        timeoutsMsByCall.put(callName, (long) rpc.kind.timeoutMs());
+        if (lastAttempts.put(callName, rpc) == null) {
+            addDefaultStub(callName, rpc);
         }
     }
 

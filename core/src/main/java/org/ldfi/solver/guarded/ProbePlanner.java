@@ -39,9 +39,13 @@ final class ProbePlanner {
     /** The share of a wave that probes may take. The rest is for packs. */
     private static final int PROBE_PERCENT = 50;
 
+    /** The same with no packs. The scripts do not divide evenly, so a job makes a few more probes than it aims for. */
+    private static final int WARM_PROBE_PERCENT = 92;
+
     private final Workspace workspace;
     private final Job job;
     private final Map<Rule, HandlerScripts> scriptsByHandler = new LinkedHashMap<>();
+    private boolean hasWarmScripts;
 
     ProbePlanner(Workspace workspace, Job job) {
         this.workspace = workspace;
@@ -111,6 +115,11 @@ final class ProbePlanner {
         }
     }
 
+    /** Returns whether packs with real faults should run beside the probes. An earlier campaign's scripts make them needless. */
+    boolean leavesRoomForPacks() {
+        return job.getPacking().getSpeculates() && !hasWarmScripts;
+    }
+
     /** A round lasts as long as its longest probe, so idle workers share its sessions. Otherwise the fixed price counts most. */
     private long chooseDurationLimitMs() {
         if (!job.getPacking().getSpeculates()) {
@@ -121,12 +130,13 @@ final class ProbePlanner {
                         .mapToLong(scripts::estimateDurationMs)
                         .sum())
                 .sum();
-        int probeCount = Math.max(1, job.getPacking().getMaxPackCount() * PROBE_PERCENT / 100);
+        int probeCount = Math.max(1, job.getPacking().getMaxPackCount() * (hasWarmScripts ? WARM_PROBE_PERCENT : PROBE_PERCENT) / 100);
         return Math.min(MAX_DURATION_LIMIT_MS, Math.max(MIN_DURATION_LIMIT_MS, totalMs / probeCount));
     }
 
     /** An earlier campaign's scripts reach hypotheses that this one would discover only in later rounds. */
     private void addWarmScripts(List<WitnessPathMap.Proposal> proposals, JobAnswer.Builder answer) {
+        int plannedCount = countScripts();
         Set<Rule> handlers = new HashSet<>();
         for (WitnessPathMap.Proposal proposal :
                 workspace.options.warmProbes().isEmpty() ? List.<WitnessPathMap.Proposal>of() : proposals) {
@@ -140,6 +150,11 @@ final class ProbePlanner {
                         .forEach(scripts::addScript);
             }
         }
+        hasWarmScripts = countScripts() > plannedCount;
+    }
+
+    private int countScripts() {
+        return scriptsByHandler.values().stream().mapToInt(scripts -> scripts.getScripts().size()).sum();
     }
 
     /** Returns the probe of {@code plan}, with one session for each script. */

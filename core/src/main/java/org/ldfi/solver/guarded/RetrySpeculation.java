@@ -71,7 +71,7 @@ final class RetrySpeculation {
             return;
         }
         Set<String> knownNames = new HashSet<>();
-        handler.children.forEach(child -> addNames(child, knownNames));
+        handler.children.forEach(child -> HandlerScripts.visitAttempts(child, rpc -> knownNames.add(rpc.spec.name())));
         String path = workspace.sites.formatPath(site);
         String callPath = path.substring(0, path.length() - name.group(2).length());
         for (int number = Integer.parseInt(name.group(2)) + 1;
@@ -81,16 +81,6 @@ final class RetrySpeculation {
             if (isInScope.test(fault)) {
                 faults.add(fault);
             }
-        }
-    }
-
-    private static void addNames(Child child, Set<String> names) {
-        if (child instanceof Child.Internal internal) {
-            internal.rule.children.forEach(nested -> addNames(nested, names));
-        } else if (child instanceof Child.Deadline deadline) {
-            addNames(deadline.operand, names);
-        } else if (child instanceof Child.Rpc) {
-            names.add(child.spec.name());
         }
     }
 }

@@ -52,7 +52,7 @@ final class WitnessSearch {
             // The searches wait for a later round, which knows more.
             probes.planProbes(witnessPaths.getProposals(), answer);
             // A probe shows a new result to one handler in each round. Real faults show it to all callers at once.
-            boolean witnessesProbed = job.getPacking().getSpeculates();
+            boolean witnessesProbed = probes.leavesRoomForPacks();
             new WitnessPlanner(workspace, job, witnessPaths)
                     .planWitnesses(
                             candidates,
