@@ -1,5 +1,7 @@
 package org.ldfi.solver.guarded;
 
+import org.ldfi.solver.guarded.family.WitnessedHypotheses;
+import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -40,19 +42,24 @@ final class FamilySolver implements FamilySearch.Listener {
     /** @param smallerSets the minimal failing sets of all sizes below the job's */
     static void enumerateSets(Workspace workspace, Job job, FailingSetDiagram smallerSets, AnswerBuilder answer) {
         FamilySolver solver = new FamilySolver(workspace, job, answer);
+        answer.message.addAllSubproblems(searchFamilies(workspace, job, smallerSets, null, solver));
+        answer.message.setSearchesFamilies(true);
+        solver.derivedSets.addSets(job, answer);
+    }
+
+    /** Searches for failing sets or, with {@code witnessed}, for hypotheses. Returns what it leaves to other jobs. */
+    static List<Subproblem> searchFamilies(
+            Workspace workspace, Job job, FailingSetDiagram smallerSets, @Nullable WitnessedHypotheses witnessed, FamilySearch.Listener listener) {
         KnownFailures known = workspace.cache.getKnownFailures(
                 workspace.domain.index(), job.getSize(), () -> loadKnownFailures(workspace, job, smallerSets));
         FamilySearch search = workspace.getFamilySearch(known.getIndex());
+        search.setGoal(witnessed);
         List<FamilyMessage> remaining = search.searchFamilies(
                 job.hasSubproblem() ? job.getSubproblem().getFamiliesList() : search.listRoots(job.getSize(), known),
                 known,
                 job.getWorkLimit() / WORK_LIMIT_DIVISOR,
-                solver);
-        if (!remaining.isEmpty()) {
-            answer.message.addSubproblems(createSubproblem(workspace.domain.index(), remaining));
-        }
-        answer.message.setSearchesFamilies(true);
-        solver.derivedSets.addSets(job, answer);
+                listener);
+        return remaining.isEmpty() ? List.of() : List.of(createSubproblem(workspace.domain.index(), remaining));
     }
 
     static Subproblem createSubproblem(int domainIndex, List<FamilyMessage> families) {

@@ -252,7 +252,7 @@ public final class GuardedStrategy implements Strategy {
             gatheredSize = planner.chooseListedSize(nextSize);
             for (int size = Math.max(nextSize, determinedSize + 1); size <= gatheredSize; size++) {
                 state = state.moveTo(RoundState.LISTING);
-                askQuestion(new Question.Listing(size, listingsBySize.get(size)), false);
+                askQuestion(new Question.Listing(size, size == nextSize, listingsBySize.get(size)), false);
             }
         } else {
             gatheredSize = planner.chooseGatheredSize(nextSize);
@@ -260,7 +260,7 @@ public final class GuardedStrategy implements Strategy {
                 // A request class that takes an unseen branch without any fault may reveal whole subtrees, so it goes
                 // first.
                 state = state.moveTo(RoundState.LISTING);
-                askQuestion(new Question.Listing(0, listingsBySize.get(0)), false);
+                askQuestion(new Question.Listing(0, true, listingsBySize.get(0)), false);
             } else if (determinedSize < gatheredSize) {
                 askForRuns(new Question.Gather(gatheredSize, witnesses));
             }
@@ -386,7 +386,7 @@ public final class GuardedStrategy implements Strategy {
         } else if (!planner.shouldList(size)) {
             askForRuns(new Question.Gather(gatheredSize, witnesses));
         } else if (planner.extendListing(gatheredSize, witnesses.size())) {
-            askQuestion(new Question.Listing(++gatheredSize, null), false);
+            askQuestion(new Question.Listing(++gatheredSize, false, null), false);
         } else if (candidateCount > 0 && planner.shouldPack()) {
             askForRuns(new Question.Plan(planner.chooseGatheredSize(gatheredSize), witnesses));
         } else {

@@ -80,6 +80,10 @@ final class JobPlanner {
     private int maxListedSize = -1;
 
     private int listedSize;
+
+    /** Whether the family search applies. It is far quicker, but needs the failing sets of the smaller sizes. */
+    private boolean listsByFamilies;
+
     private boolean gathersBySize;
     private boolean prefersPortfolio;
 
@@ -110,6 +114,7 @@ final class JobPlanner {
     /** Returns whether {@code answer} shows that the bounds do not suit {@code question}. Later rounds then use another method. */
     boolean rejectsMethod(Question question, JobAnswer answer, int nextSize) {
         prefersPortfolio |= answer.getPrefersPortfolio();
+        listsByFamilies = question instanceof Question.Listing ? answer.getSearchesFamilies() : listsByFamilies;
         boolean isTooWide =
                 answer.getHasWidenedGuards() && question instanceof Question.Gather && question.size() > nextSize;
         gathersBySize |= isTooWide;
@@ -187,7 +192,7 @@ final class JobPlanner {
      * the smaller sizes are left. While many are, most of the larger sets would have to be derived again.
      */
     boolean extendListing(int size, int witnessCount) {
-        boolean isExtended = size < maxListedSize
+        boolean isExtended = size < maxListedSize && !listsByFamilies
                 && isRoundExpensive()
                 && shouldPack()
                 && witnessCount + (size + 1 < options.maxFaults() ? 0 : lastRequiredCount)
@@ -251,7 +256,7 @@ final class JobPlanner {
             partCount = question.size() <= 1 ? 1 : partCount;
             limitSearches(template.setKind(JobKind.PROVE));
         } else if (question instanceof Question.Listing listing) {
-            template.setKind(JobKind.GATHER).setEnumerates(true).setListsSets(true);
+            template.setKind(JobKind.GATHER).setEnumerates(true).setListsSets(true).setKnowsSmallerSets(listing.isNextSize() && listing.size() > 0 && listing.previous() == null);
             if (shouldPack()) {
                 template.setPacking(Packing.getDefaultInstance());
             }

@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import org.ldfi.solver.guarded.family.GraphIndex;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.ldfi.lineage.graph.ContractViolationException;
@@ -118,11 +119,18 @@ final class JobSolver {
         return work;
     }
 
+    private List<Subproblem> listWitnesses(Workspace workspace, CandidateSet candidates) {
+        answer.message.setSearchesFamilies(GraphIndex.isSupported(workspace.graph, workspace.options.filter(), job.getSize()));
+        return job.getSubproblem().getFamiliesCount() > 0 || FamilySolver.canSolve(workspace, job)
+                ? FamilyWitnesses.findWitnesses(workspace, job, smallerSets, candidates, answer.message)
+                : ListingGoal.listSets(workspace, job, candidates, answer);
+    }
+
     private void findWitnesses(Workspace workspace) {
         CandidateSet candidates = new CandidateSet(workspace, job.hasPacking());
         boolean isSmall = estimateExhaustiveWork(workspace) <= MAX_WORK_WITHOUT_LARGE_WITNESSES;
         List<Subproblem> subproblems = job.getListsSets()
-                ? ListingGoal.listSets(workspace, job, candidates, answer)
+                ? listWitnesses(workspace, candidates)
                 : new WitnessSearch(workspace, job, candidates).findWitnesses(isSmall, answer.message);
         // Once the answer has content, the work limit must not start the search again.
         workspace.scenario.getMeter().setLimit(Long.MAX_VALUE);

@@ -1,5 +1,8 @@
 package org.ldfi.solver.guarded;
 
+import org.ldfi.solver.guarded.proto.WitnessedHypothesis;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
@@ -49,6 +52,7 @@ final class JobTree {
     private final Deque<Job> pendingJobs = new ArrayDeque<>();
 
     private final List<JobAnswer> answers = new ArrayList<>();
+    private final Set<WitnessedHypothesis> witnessedHypotheses = new LinkedHashSet<>();
     private long workCount;
     private long setCount;
     private boolean searchesFamilies;
@@ -130,6 +134,7 @@ final class JobTree {
         Job job = openJobs.remove(jobId);
         workCount += answer.getWorkCount();
         searchesFamilies |= answer.getSearchesFamilies();
+        witnessedHypotheses.addAll(answer.getWitnessedHypothesesList());
         if (answer.getFailingSetCount() > 0) {
             answers.add(answer.toBuilder().clearSubproblems().build());
             setCount += answer.getFailingSetCount();
@@ -141,7 +146,7 @@ final class JobTree {
                 .sum();
         double factor = Math.min(1, getShare(job) / totalShare);
         for (Subproblem subproblem : answer.getSubproblemsList()) {
-            pendingJobs.push(job.toBuilder()
+            pendingJobs.push(job.toBuilder().clearWitnessedHypotheses()
                     .setSubproblem(subproblem.toBuilder().setShare(factor * subproblem.getShare()))
                     .build());
         }
@@ -149,7 +154,7 @@ final class JobTree {
 
     /** Opens the next pending job, and divides it as far as the pending jobs are fewer than {@code freeCount}. */
     void openPendingJob(long workLimit, int freeCount) {
-        Job job = pendingJobs.pop().toBuilder().setWorkLimit(workLimit).build();
+        Job job = pendingJobs.pop().toBuilder().setWorkLimit(workLimit).addAllWitnessedHypotheses(witnessedHypotheses).build();
         int partCount = Math.min(MAX_SPLIT_FACTOR, freeCount / (1 + pendingJobs.size()));
         SubproblemCodec.splitBranches(job.getSubproblem(), partCount)
                 .forEach(part -> openJob(job.toBuilder().setSubproblem(part).build()));

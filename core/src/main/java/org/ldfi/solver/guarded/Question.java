@@ -10,12 +10,13 @@ sealed interface Question {
     record Gather(int size, ListedWitnesses witnesses) implements Question {}
 
     /**
-     * Which sets reach a hypothesis, and which of exactly this size fail? It uses no bounds. If it finds no witness, the
+     * Which sets reach a hypothesis, and which of exactly this size fail? The family search answers only the first. It uses no bounds. If it finds no witness, the
      * size is determined.
      *
+     * @param isNextSize whether all smaller sizes are complete
      * @param previous the answer at an earlier version, outside of which no set needs another derivation
      */
-    record Listing(int size, @Nullable UndeterminedSets previous) implements Question {}
+    record Listing(int size, boolean isNextSize, @Nullable UndeterminedSets previous) implements Question {}
 
     /** Which packs run {@code witnesses}, and as many further hypotheses as fit? It proves nothing. */
     record Plan(int size, ListedWitnesses witnesses) implements Question {}

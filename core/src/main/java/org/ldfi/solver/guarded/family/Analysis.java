@@ -54,11 +54,8 @@ final class Analysis {
 
     private int narrowingCount;
 
-    private record Root(int result, Runs runs) {
-        boolean isFailing() {
-            return !runs.undetermined && result != ResultTable.PASS;
-        }
-    }
+    /** @param isFailing whether the runs are the goal: they derive failure or, in a search for hypotheses, reach one */
+    private record Root(int result, Runs runs, boolean isFailing) {}
 
     /** The test results of a family, which cover the runs of its parts that reach all faults. */
     record Hint(
@@ -200,7 +197,9 @@ final class Analysis {
         narrowedCounters.clear();
         for (int entry = 0; entry < all.size; entry++) {
             if (ClassSets.intersect(all.runs[entry].classes, family.classes()) != ClassSets.NONE) {
-                roots.add(new Root(all.getResult(entry), all.runs[entry]));
+                Runs runs = all.runs[entry];
+                boolean isFailing = evaluator.witnessed == null ? !runs.undetermined && all.getResult(entry) != ResultTable.PASS : runs.undetermined;
+                roots.add(new Root(all.getResult(entry), runs, isFailing));
             }
         }
         removeExcluded();

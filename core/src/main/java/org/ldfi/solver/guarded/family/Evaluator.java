@@ -44,6 +44,10 @@ final class Evaluator {
     final WorkMeter meter;
     final RunCache cache;
 
+    /** It is set while the search looks for hypotheses. Runs that reach one of these are left out. */
+    @Nullable
+    WitnessedHypotheses witnessed;
+
     private final ResultTable results;
     private final RaceEvaluator races;
 
@@ -189,7 +193,7 @@ final class Evaluator {
             table = new RunTable(2);
             State first = rule.initialState;
             if (first == null) {
-                table.addRuns(Derivation.UNKNOWN, Span.createHypothesis(rule.key));
+                table.addRuns(Derivation.UNKNOWN, createHypothesis(rule.key));
             } else if (first.action instanceof Action.Race race) {
                 races.evaluateRace(race.kind(), branch -> evaluateBranch(first, branch.name(), site), table);
             } else {
@@ -203,7 +207,7 @@ final class Evaluator {
 
     private long hashInputs(Rule rule, Site site) {
         GraphIndex.RuleInputs inputs = index.getInputs(rule);
-        long hash = HashCommon.murmurHash3(rule.index + 1L);
+        long hash = HashCommon.murmurHash3(rule.index + 1L) + (witnessed == null ? 0 : witnessed.hashHypotheses(rule));
         int[] words = inputs.words();
         for (int position = 0; position < words.length; position++) {
             long on = onVariables[words[position]] & inputs.wordMasks()[position];
@@ -227,10 +231,16 @@ final class Evaluator {
 
     private RunTable evaluateBranch(State race, String name, Site site) {
         State state = race.getSuccessor(RaceTally.getGuard(name));
-        return state == null
-                ? RunTable.of(
-                        Derivation.UNKNOWN, Span.createHypothesis(Keys.getStateKey(race.key, RaceTally.getGuard(name))))
-                : evaluateChild(state.children[0], site, Counts.NONE);
+        if (state != null) {
+            return evaluateChild(state.children[0], site, Counts.NONE);
+        }
+        RunTable table = new RunTable(1);
+        table.addRuns(Derivation.UNKNOWN, createHypothesis(Keys.getStateKey(race.key, RaceTally.getGuard(name))));
+        return table;
+    }
+
+    private @Nullable Runs createHypothesis(long key) {
+        return witnessed != null && witnessed.contains(key) ? null : Span.createHypothesis(key);
     }
 
     /** Adds to {@code ends} the runs that continue {@code prefixes} from {@code state}. Null stands for the span's start. */
@@ -300,8 +310,10 @@ final class Evaluator {
     private void followGuard(State state, long guard, RunTable prefixes, Site site, RunTable ends) {
         State successor = guard == NEVER_ENDS ? null : state.getSuccessor(guard);
         if (successor == null) {
-            Runs hypothesis = guard == NEVER_ENDS ? null : Span.createHypothesis(Keys.getStateKey(state.key, guard));
-            appendToEach(prefixes, hypothesis, Derivation.UNKNOWN, ends);
+            Runs hypothesis = guard == NEVER_ENDS ? null : createHypothesis(Keys.getStateKey(state.key, guard));
+            if (hypothesis != null || guard == NEVER_ENDS) {
+                appendToEach(prefixes, hypothesis, Derivation.UNKNOWN, ends);
+            }
         } else if (prefixes.size > 0) {
             followState(successor, prefixes, site, ends);
         }

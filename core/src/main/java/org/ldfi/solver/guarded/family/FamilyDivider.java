@@ -51,7 +51,7 @@ final class FamilyDivider {
                 return List.of();
             } else if (!analysis.closeUnreachedCounters()) {
                 Runs target = analysis.findSimplestFailure();
-                if (addModule()) {
+                if (analysis.evaluator.witnessed == null && addModule()) {
                     continue;
                 }
                 for (Runs runs : failing) {
@@ -99,7 +99,7 @@ final class FamilyDivider {
         List<Runs> others = analysis.listOthers(fullMask);
         long[] undecidedClasses = ClassSets.intersect(family.classes(), analysis.listClasses(others));
         if (family.pools().isEmpty() && undecidedClasses == ClassSets.NONE) {
-            return reportFamily();
+            return analysis.evaluator.witnessed == null ? reportFamily() : splitBlindly();
         } else if (family.pools().isEmpty() && !ClassSets.containsAll(undecidedClasses, family.classes())) {
             return family.splitClasses(undecidedClasses);
         }

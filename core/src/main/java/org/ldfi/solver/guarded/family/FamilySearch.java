@@ -52,6 +52,11 @@ public final class FamilySearch {
         evaluator = new Evaluator(index, meter, Math.min(MAX_CACHED_NODE_COUNT, maxCachedCount));
     }
 
+    /** With {@code witnessed}, the search gives each set that may reach another hypothesis to {@link Listener#deriveSet}, and lists no failure. */
+    public void setGoal(@Nullable WitnessedHypotheses witnessed) {
+        evaluator.witnessed = witnessed;
+    }
+
     /** Returns a family for each number of shared faults. Together they hold all sets of {@code size} faults. */
     public List<FamilyMessage> listRoots(int size, KnownFailures known) {
         BitSet classes = new BitSet();
