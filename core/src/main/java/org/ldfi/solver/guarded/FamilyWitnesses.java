@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import java.util.SplittableRandom;
 import java.util.BitSet;
 import java.util.List;
 import org.ldfi.lineage.graph.Derivation;
@@ -16,7 +17,11 @@ import org.ldfi.solver.guarded.proto.WitnessedHypothesis;
 
 /** Solves a {@link Question.Listing} with the {@link FamilySearch}. It finds witnesses, and lists no sets. */
 final class FamilyWitnesses implements FamilySearch.Listener {
+    /** A set with a witness is also derived for a sample of this many request classes. */
+    private static final int MAX_OTHER_CLASSES = 250;
+
     private final Workspace workspace;
+    private final SplittableRandom random;
     private final Job job;
     private final CandidateSet candidates;
     private final JobAnswer.Builder answer;
@@ -25,6 +30,7 @@ final class FamilyWitnesses implements FamilySearch.Listener {
     private FamilyWitnesses(Workspace workspace, Job job, CandidateSet candidates, JobAnswer.Builder answer) {
         this.workspace = workspace;
         this.job = job;
+        random = new SplittableRandom(job.getRandomSeed());
         this.candidates = candidates;
         this.answer = answer;
         witnessed = new WitnessedHypotheses(workspace.graph);
@@ -52,7 +58,17 @@ final class FamilyWitnesses implements FamilySearch.Listener {
     @Override
     public void deriveSet(FaultSet faults, BitSet classes) {
         workspace.scenario.replaceInjected(workspace.sites.toNumbers(faults));
+        int witnessCount = candidates.getCandidates().size();
         classes.stream().forEach(this::checkClass);
+        if (job.hasPacking() && candidates.getCandidates().size() > witnessCount) {
+            // Other classes may reach the same hypothesis and then further ones, which would each take a round.
+            int classCount = workspace.domain.classes().size();
+            for (int index = random.nextInt(1 + classCount / MAX_OTHER_CLASSES); index < classCount; index += 1 + classCount / MAX_OTHER_CLASSES) {
+                if (!classes.get(index)) {
+                    checkClass(index);
+                }
+            }
+        }
     }
 
     private void checkClass(int classIndex) {
@@ -61,12 +77,13 @@ final class FamilyWitnesses implements FamilySearch.Listener {
             return;
         }
         List<Derivation.Hypothesis> hypotheses = run.listHypotheses();
-        if (hypotheses.stream().noneMatch(hypothesis -> candidates.needsWitness(hypothesis.key()))
-                || !candidates.isWorthRunning(classIndex, hypotheses)) {
-            return;
-        }
         if (job.hasPacking()) {
             hypotheses.addAll(workspace.predictRun(classIndex).listHypotheses());
+        }
+        if (hypotheses.stream().noneMatch(hypothesis -> candidates.needsWitness(hypothesis.key()))
+                || workspace.subsets.hasSubset(classIndex, status -> status == Workspace.Status.FAIL)
+                || !candidates.isWorthRunning(classIndex, hypotheses)) {
+            return;
         }
         candidates.addInjected(classIndex, hypotheses);
         for (Derivation.Hypothesis hypothesis : hypotheses) {

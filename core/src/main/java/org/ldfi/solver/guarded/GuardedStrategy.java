@@ -477,6 +477,8 @@ public final class GuardedStrategy implements Strategy {
                 auditSizesByRun.merge(experiment, question.size(), Math::min);
                 context.requestExperiment(
                         experiment, Purpose.AUDIT, planner.getAuditPriority(question.size()), runs.getNumber());
+            } else if (proposed.getIsBackground()) {
+                runs.requestBackgroundRun(run);
             } else if (proposed.getIsDeferrable()) {
                 runs.deferRun(run);
             } else if (proposed.getHypothesisKeysCount() == 0) {

@@ -25,7 +25,7 @@ final class JobPlanner {
     /** Outside a wave each run costs time, so few witnesses share few packs. */
     private static final int MIN_WITNESSES_PER_PACK = 3;
     /** The rest of a wave is left for confirmations and for workers that fail. */
-    private static final double WAVE_SHARE = 0.94;
+    private static final double WAVE_SHARE = 0.96;
     /** Other runs, such as confirmations, take at most this share of a wave from the lineage. */
     private static final double MAX_DISPLACED_SHARE = 0.6;
 
@@ -127,7 +127,8 @@ final class JobPlanner {
 
     /** Records a finished {@link Question.Gather} that has found witnesses or probes. */
     void recordGathering(JobBatch batch, boolean hasProbes) {
-        if (hasProbes || (isRoundExpensive() && batch.getCandidateCount() > SLOW_SEARCH_DEFERRAL_COUNT)) {
+        // The trial limits the searches of each round, which is all that matters beside slow experiments.
+        if (hasProbes || (isRoundExpensive() && !shouldProbe())) {
             return;
         }
         if (batch.getSize() != lastGatheredSize) {
@@ -291,7 +292,9 @@ final class JobPlanner {
     }
 
     private int countRuleParts() {
-        int maxCount = gathersBySize || store.getStateCount() > LARGE_STATE_COUNT ? MANY_RULE_PARTS : FEW_RULE_PARTS;
+        // With few witnesses left, the searches take most of a round's planning, and they divide well.
+        boolean isMostlySearch = waveSize < Integer.MAX_VALUE && !shouldProbe() && !shouldList(0) && lastRequiredCount > 0 && lastRequiredCount < SLOW_SEARCH_DEFERRAL_COUNT / 2;
+        int maxCount = gathersBySize || isMostlySearch || store.getStateCount() > LARGE_STATE_COUNT ? MANY_RULE_PARTS : FEW_RULE_PARTS;
         return Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
     }
 

@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import org.ldfi.solver.ExperimentPrice;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongIterator;
@@ -51,6 +52,14 @@ final class Packer {
     /** A round waits for its slowest run, so a pack may take only this much longer than the fault-free run or its first witness. */
     private static final long MAX_ADDED_MS = 2500;
 
+    /** If that leaves over a quarter of the witnesses out, half the price of a further round is worth it. */
+    private static final int CROWDED_DIVISOR = 4;
+
+    private static final long MAX_CROWDED_ADDED_MS = ExperimentPrice.FULL_DELAY_MS / 2;
+
+    /** A run that reaches its hypothesis after a quarter of an experiment's price would hold up its round. */
+    private static final long MIN_SLOW_RUN_MS = ExperimentPrice.FULL_DELAY_MS / 4;
+
     private final Workspace workspace;
     private final float maxSpanCount;
     private final long faultFreeMs;
@@ -72,6 +81,7 @@ final class Packer {
 
     private Derivation packRun;
     private int packLimit;
+    private long maxAddedMs = MAX_ADDED_MS;
 
     private Packer(Workspace workspace) {
         this.workspace = workspace;
@@ -87,10 +97,14 @@ final class Packer {
         List<Candidate> packable = new ArrayList<>();
         int singleCount = answer.message.getProbesCount();
         for (Candidate candidate : candidates) {
-            if (job.hasPacking() && !job.getListsSets() && !mustRunAlone(workspace, candidate)) {
+            if (job.getPacking().getSpeculates() && isSlowClientRun(candidate, job)) {
+                // No witness extends it, so the next round can start without it.
+                addRuns(workspace, job, new Pack(candidate), true, answer);
+                singleCount++;
+            } else if (job.hasPacking() && !job.getListsSets() && !mustRunAlone(workspace, candidate)) {
                 packable.add(candidate);
             } else {
-                addRuns(workspace, job, new Pack(candidate), answer);
+                addRuns(workspace, job, new Pack(candidate), false, answer);
                 singleCount += mayLoseEvidence(workspace, candidate.claims()) ? 0 : 1;
             }
         }
@@ -100,11 +114,11 @@ final class Packer {
                         .count());
         if (!packable.isEmpty()) {
             List<Pack> packs = new Packer(workspace).packCandidates(job, packable, singleCount);
-            packs.forEach(pack -> addRuns(workspace, job, pack, answer));
+            packs.forEach(pack -> addRuns(workspace, job, pack, false, answer));
         }
     }
 
-    private static void addRuns(Workspace workspace, Job job, Pack pack, AnswerBuilder answer) {
+    private static void addRuns(Workspace workspace, Job job, Pack pack, boolean isBackground, AnswerBuilder answer) {
         boolean mayLoseEvidence = mayLoseEvidence(workspace, pack.claims);
         // If a run with these claims has lost its evidence, the speculative faults may have been the cause.
         List<Fault> retries = job.getPacking().getSpeculates()
@@ -119,7 +133,7 @@ final class Packer {
         for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
             ProposedRun.Builder run = answer.addRun(workspace, request, pack.faults)
                     .setSize(pack.size)
-                    .setPacked(isPacked)
+                    .setPacked(isPacked).setIsBackground(isBackground)
                     .setIsDeferrable(mayLoseEvidence);
             retries.forEach(fault -> run.addFaults(answer.encodeFault(fault)));
             if (job.getEnumerates() && !mayLoseEvidence) {
@@ -131,6 +145,12 @@ final class Packer {
                         .forEach(run::addHypothesisKeys);
             }
         }
+    }
+
+    private static boolean isSlowClientRun(Candidate candidate, Job job) {
+        return candidate.faults().size() >= job.getSize()
+                && candidate.target().rule().getDepth() == 0
+                && candidate.target().timeMs() > MIN_SLOW_RUN_MS;
     }
 
     /** Such a run settles only its own set, so every witness of its hypothesis is needed. */
@@ -155,6 +175,10 @@ final class Packer {
         // A larger witness only saves a proof, so it gets what the others leave of the runs and of their retry budgets.
         maxFaultCount = job.getSize();
         fillPacks(spreadCount, maxCount);
+        if (seeds.stream().filter(this::isOpen).count() > seeds.size() / CROWDED_DIVISOR) {
+            maxAddedMs = MAX_CROWDED_ADDED_MS;
+            fillPacks(spreadCount, maxCount);
+        }
         maxFaultCount = Integer.MAX_VALUE;
         fillPacks(spreadCount, maxCount);
         return packs;
@@ -247,7 +271,7 @@ final class Packer {
         added.forEach(fault -> workspace.scenario.setInjected(fault, true));
         Derivation run = workspace.predictRun(pack.classIndex);
         boolean fits = run.spanCount <= maxSpanCount
-                && run.durationMs <= Math.max(packRun.durationMs, faultFreeMs + MAX_ADDED_MS)
+                && run.durationMs <= Math.max(packRun.durationMs, faultFreeMs + maxAddedMs)
                 && reachesClaims(run, pack, candidate);
         if (fits) {
             pack.faults = faults;

@@ -16,6 +16,7 @@ final class RoundRuns {
     private final StrategyContext context;
     private final int number;
     private final Set<Experiment> awaitedRuns = new HashSet<>();
+    private final Set<Experiment> backgroundRuns = new HashSet<>();
     private final List<Run> deferredRuns = new ArrayList<>();
     private final List<Run> spareRuns = new ArrayList<>();
     private int maxCount = Integer.MAX_VALUE;
@@ -47,6 +48,16 @@ final class RoundRuns {
         }
     }
 
+    /** Requests a slow run, for which the round waits only if it has no other. */
+    void requestBackgroundRun(Run run) {
+        if (!awaitedRuns.contains(run.experiment())) {
+            requestRun(run);
+            if (awaitedRuns.remove(run.experiment())) {
+                backgroundRuns.add(run.experiment());
+            }
+        }
+    }
+
     /** Keeps a run that is needed, but on which no further runs depend, until {@link #fillWave}. */
     void deferRun(Run run) {
         deferredRuns.add(run);
@@ -65,6 +76,9 @@ final class RoundRuns {
         if (maxCount < Integer.MAX_VALUE || count == 0) {
             spareRuns.forEach(this::offerRun);
         }
+        if (awaitedRuns.isEmpty()) {
+            awaitedRuns.addAll(backgroundRuns);
+        }
         return (int) deferredRuns.stream()
                 .filter(run ->
                         !awaitedRuns.contains(run.experiment()) && context.getJudgement(run.experiment()) == null)
@@ -73,6 +87,7 @@ final class RoundRuns {
 
     /** Returns whether the round waited for {@code experiment}. */
     boolean acceptResult(Experiment experiment) {
+        backgroundRuns.remove(experiment);
         return awaitedRuns.remove(experiment);
     }
 

@@ -99,11 +99,9 @@ final class WitnessSearch {
             WitnessPlanner planner, WitnessPathMap witnessPaths, JobAnswer.Builder answer) {
         planner.markOtherWitnesses(candidates, rule -> true);
         fillBaseBounds();
-        boolean isTrial = job.getMaxTrialWork() > 0 && workspace.suspectSearch != null;
-        long maxWorkCount = isTrial ? workspace.getWorkCount() + job.getMaxTrialWork() : Long.MAX_VALUE;
-        List<Subproblem> subproblems = HypothesisGoal.searchRules(
-                workspace, job, witnessPaths, candidates, rule -> workspace.getWorkCount() <= maxWorkCount);
-        if (workspace.getWorkCount() > maxWorkCount) {
+        SearchTrial trial = new SearchTrial(workspace, job, witnessPaths, candidates);
+        List<Subproblem> subproblems = HypothesisGoal.searchRules(workspace, job, witnessPaths, candidates, rule -> trial.allowsSearch());
+        if (trial.hasFailed()) {
             answer.setIsAbandoned(true);
         } else if (!subproblems.isEmpty() && !job.hasPacking() && job.getKind() == JobKind.GATHER) {
             planLargeWitnesses(witnessPaths, subproblems);
