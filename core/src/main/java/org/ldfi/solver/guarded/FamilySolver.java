@@ -1,11 +1,10 @@
 package org.ldfi.solver.guarded;
 
-import org.ldfi.solver.guarded.family.WitnessedHypotheses;
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
@@ -14,6 +13,7 @@ import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.guarded.family.FamilySearch;
 import org.ldfi.solver.guarded.family.GraphIndex;
 import org.ldfi.solver.guarded.family.KnownFailures;
+import org.ldfi.solver.guarded.family.WitnessedHypotheses;
 import org.ldfi.solver.guarded.proto.FamilyMessage;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.Subproblem;
@@ -49,7 +49,11 @@ final class FamilySolver implements FamilySearch.Listener {
 
     /** Searches for failing sets or, with {@code witnessed}, for hypotheses. Returns what it leaves to other jobs. */
     static List<Subproblem> searchFamilies(
-            Workspace workspace, Job job, FailingSetDiagram smallerSets, @Nullable WitnessedHypotheses witnessed, FamilySearch.Listener listener) {
+            Workspace workspace,
+            Job job,
+            FailingSetDiagram smallerSets,
+            @Nullable WitnessedHypotheses witnessed,
+            FamilySearch.Listener listener) {
         KnownFailures known = workspace.cache.getKnownFailures(
                 workspace.domain.index(), job.getSize(), () -> loadKnownFailures(workspace, job, smallerSets));
         FamilySearch search = workspace.getFamilySearch(known.getIndex());

@@ -1,8 +1,8 @@
 package org.ldfi.solver.guarded;
 
-import java.util.SplittableRandom;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
@@ -44,7 +44,11 @@ final class FamilyWitnesses implements FamilySearch.Listener {
 
     /** Adds the witnesses of the job's families to {@code candidates}, and returns what it leaves to other jobs. */
     static List<Subproblem> findWitnesses(
-            Workspace workspace, Job job, FailingSetDiagram smallerSets, CandidateSet candidates, JobAnswer.Builder answer) {
+            Workspace workspace,
+            Job job,
+            FailingSetDiagram smallerSets,
+            CandidateSet candidates,
+            JobAnswer.Builder answer) {
         FamilyWitnesses listener = new FamilyWitnesses(workspace, job, candidates, answer);
         answer.setHasSmallerUndeterminedSet(true);
         return FamilySolver.searchFamilies(workspace, job, smallerSets, listener.witnessed, listener);
@@ -63,7 +67,9 @@ final class FamilyWitnesses implements FamilySearch.Listener {
         if (job.hasPacking() && candidates.getCandidates().size() > witnessCount) {
             // Other classes may reach the same hypothesis and then further ones, which would each take a round.
             int classCount = workspace.domain.classes().size();
-            for (int index = random.nextInt(1 + classCount / MAX_OTHER_CLASSES); index < classCount; index += 1 + classCount / MAX_OTHER_CLASSES) {
+            for (int index = random.nextInt(1 + classCount / MAX_OTHER_CLASSES);
+                    index < classCount;
+                    index += 1 + classCount / MAX_OTHER_CLASSES) {
                 if (!classes.get(index)) {
                     checkClass(index);
                 }
@@ -87,7 +93,8 @@ final class FamilyWitnesses implements FamilySearch.Listener {
         }
         candidates.addInjected(classIndex, hypotheses);
         for (Derivation.Hypothesis hypothesis : hypotheses) {
-            if (!candidates.needsWitness(hypothesis.key()) && witnessed.addHypothesis(hypothesis.rule(), hypothesis.key())) {
+            if (!candidates.needsWitness(hypothesis.key())
+                    && witnessed.addHypothesis(hypothesis.rule(), hypothesis.key())) {
                 answer.addWitnessedHypothesesBuilder()
                         .setDomainIndex(workspace.domain.index())
                         .setRuleIndex(hypothesis.rule().index)

@@ -193,7 +193,8 @@ final class JobPlanner {
      * the smaller sizes are left. While many are, most of the larger sets would have to be derived again.
      */
     boolean extendListing(int size, int witnessCount) {
-        boolean isExtended = size < maxListedSize && !listsByFamilies
+        boolean isExtended = size < maxListedSize
+                && !listsByFamilies
                 && isRoundExpensive()
                 && shouldPack()
                 && witnessCount + (size + 1 < options.maxFaults() ? 0 : lastRequiredCount)
@@ -257,7 +258,10 @@ final class JobPlanner {
             partCount = question.size() <= 1 ? 1 : partCount;
             limitSearches(template.setKind(JobKind.PROVE));
         } else if (question instanceof Question.Listing listing) {
-            template.setKind(JobKind.GATHER).setEnumerates(true).setListsSets(true).setKnowsSmallerSets(listing.isNextSize() && listing.size() > 0 && listing.previous() == null);
+            template.setKind(JobKind.GATHER)
+                    .setEnumerates(true)
+                    .setListsSets(true)
+                    .setKnowsSmallerSets(listing.isNextSize() && listing.size() > 0 && listing.previous() == null);
             if (shouldPack()) {
                 template.setPacking(Packing.getDefaultInstance());
             }
@@ -293,8 +297,14 @@ final class JobPlanner {
 
     private int countRuleParts() {
         // With few witnesses left, the searches take most of a round's planning, and they divide well.
-        boolean isMostlySearch = waveSize < Integer.MAX_VALUE && !shouldProbe() && !shouldList(0) && lastRequiredCount > 0 && lastRequiredCount < SLOW_SEARCH_DEFERRAL_COUNT / 2;
-        int maxCount = gathersBySize || isMostlySearch || store.getStateCount() > LARGE_STATE_COUNT ? MANY_RULE_PARTS : FEW_RULE_PARTS;
+        boolean isMostlySearch = waveSize < Integer.MAX_VALUE
+                && !shouldProbe()
+                && !shouldList(0)
+                && lastRequiredCount > 0
+                && lastRequiredCount < SLOW_SEARCH_DEFERRAL_COUNT / 2;
+        int maxCount = gathersBySize || isMostlySearch || store.getStateCount() > LARGE_STATE_COUNT
+                ? MANY_RULE_PARTS
+                : FEW_RULE_PARTS;
         return Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
     }
 

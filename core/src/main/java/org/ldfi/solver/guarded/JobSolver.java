@@ -1,11 +1,11 @@
 package org.ldfi.solver.guarded;
 
-import org.ldfi.solver.guarded.family.GraphIndex;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.guarded.family.GraphIndex;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
@@ -120,7 +120,8 @@ final class JobSolver {
     }
 
     private List<Subproblem> listWitnesses(Workspace workspace, CandidateSet candidates) {
-        answer.message.setSearchesFamilies(GraphIndex.isSupported(workspace.graph, workspace.options.filter(), job.getSize()));
+        answer.message.setSearchesFamilies(
+                GraphIndex.isSupported(workspace.graph, workspace.options.filter(), job.getSize()));
         return job.getSubproblem().getFamiliesCount() > 0 || FamilySolver.canSolve(workspace, job)
                 ? FamilyWitnesses.findWitnesses(workspace, job, smallerSets, candidates, answer.message)
                 : ListingGoal.listSets(workspace, job, candidates, answer);

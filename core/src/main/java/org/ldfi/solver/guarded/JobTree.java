@@ -1,14 +1,13 @@
 package org.ldfi.solver.guarded;
 
-import org.ldfi.solver.guarded.proto.WitnessedHypothesis;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.lineage.graph.Keys;
@@ -18,6 +17,7 @@ import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.Part;
 import org.ldfi.solver.guarded.proto.Subproblem;
+import org.ldfi.solver.guarded.proto.WitnessedHypothesis;
 
 /**
  * The jobs of one search, with one method and one scope. A job that reaches its work limit returns the rest of its search as
@@ -146,7 +146,8 @@ final class JobTree {
                 .sum();
         double factor = Math.min(1, getShare(job) / totalShare);
         for (Subproblem subproblem : answer.getSubproblemsList()) {
-            pendingJobs.push(job.toBuilder().clearWitnessedHypotheses()
+            pendingJobs.push(job.toBuilder()
+                    .clearWitnessedHypotheses()
                     .setSubproblem(subproblem.toBuilder().setShare(factor * subproblem.getShare()))
                     .build());
         }
@@ -154,7 +155,10 @@ final class JobTree {
 
     /** Opens the next pending job, and divides it as far as the pending jobs are fewer than {@code freeCount}. */
     void openPendingJob(long workLimit, int freeCount) {
-        Job job = pendingJobs.pop().toBuilder().setWorkLimit(workLimit).addAllWitnessedHypotheses(witnessedHypotheses).build();
+        Job job = pendingJobs.pop().toBuilder()
+                .setWorkLimit(workLimit)
+                .addAllWitnessedHypotheses(witnessedHypotheses)
+                .build();
         int partCount = Math.min(MAX_SPLIT_FACTOR, freeCount / (1 + pendingJobs.size()));
         SubproblemCodec.splitBranches(job.getSubproblem(), partCount)
                 .forEach(part -> openJob(job.toBuilder().setSubproblem(part).build()));

@@ -1,6 +1,5 @@
 package org.ldfi.solver.guarded;
 
-import org.ldfi.solver.ExperimentPrice;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongIterator;
@@ -15,6 +14,7 @@ import java.util.Random;
 import java.util.function.LongPredicate;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.model.Fault;
+import org.ldfi.solver.ExperimentPrice;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.Packing;
 import org.ldfi.solver.guarded.proto.ProposedRun;
@@ -133,7 +133,8 @@ final class Packer {
         for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
             ProposedRun.Builder run = answer.addRun(workspace, request, pack.faults)
                     .setSize(pack.size)
-                    .setPacked(isPacked).setIsBackground(isBackground)
+                    .setPacked(isPacked)
+                    .setIsBackground(isBackground)
                     .setIsDeferrable(mayLoseEvidence);
             retries.forEach(fault -> run.addFaults(answer.encodeFault(fault)));
             if (job.getEnumerates() && !mayLoseEvidence) {

@@ -130,7 +130,8 @@ final class ProbePlanner {
                         .mapToLong(scripts::estimateDurationMs)
                         .sum())
                 .sum();
-        int probeCount = Math.max(1, job.getPacking().getMaxPackCount() * (hasWarmScripts ? WARM_PROBE_PERCENT : PROBE_PERCENT) / 100);
+        int probeCount = Math.max(
+                1, job.getPacking().getMaxPackCount() * (hasWarmScripts ? WARM_PROBE_PERCENT : PROBE_PERCENT) / 100);
         return Math.min(MAX_DURATION_LIMIT_MS, Math.max(MIN_DURATION_LIMIT_MS, totalMs / probeCount));
     }
 
@@ -154,7 +155,9 @@ final class ProbePlanner {
     }
 
     private int countScripts() {
-        return scriptsByHandler.values().stream().mapToInt(scripts -> scripts.getScripts().size()).sum();
+        return scriptsByHandler.values().stream()
+                .mapToInt(scripts -> scripts.getScripts().size())
+                .sum();
     }
 
     /** Returns the probe of {@code plan}, with one session for each script. */

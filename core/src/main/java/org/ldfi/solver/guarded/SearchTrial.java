@@ -19,14 +19,17 @@ final class SearchTrial {
         startCount = workspace.getWorkCount();
         maxWork = job.getMaxTrialWork() > 0 && workspace.suspectSearch != null ? job.getMaxTrialWork() : Long.MAX_VALUE;
         ruleCount = workspace.graph.getRules().stream()
-                .filter(rule -> Parts.containsRule(job, rule) && witnessPaths.getHypothesisKeys(rule).longStream().anyMatch(candidates::needsWitness))
+                .filter(rule -> Parts.containsRule(job, rule)
+                        && witnessPaths.getHypothesisKeys(rule).longStream().anyMatch(candidates::needsWitness))
                 .count();
     }
 
     /** Returns whether the next rule may be searched. */
     boolean allowsSearch() {
         double work = workspace.getWorkCount() - startCount;
-        hasFailed |= work > maxWork && work * Math.max(ruleCount, searchedCount) / searchedCount > (double) MAX_WORK_FACTOR * maxWork;
+        hasFailed |= work > maxWork
+                && work * Math.max(ruleCount, searchedCount) / Math.max(1, searchedCount)
+                        > (double) MAX_WORK_FACTOR * maxWork;
         searchedCount++;
         return !hasFailed;
     }

@@ -98,9 +98,10 @@ final class WitnessSearch {
     private List<Subproblem> searchAllRules(
             WitnessPlanner planner, WitnessPathMap witnessPaths, JobAnswer.Builder answer) {
         planner.markOtherWitnesses(candidates, rule -> true);
-        fillBaseBounds();
         SearchTrial trial = new SearchTrial(workspace, job, witnessPaths, candidates);
-        List<Subproblem> subproblems = HypothesisGoal.searchRules(workspace, job, witnessPaths, candidates, rule -> trial.allowsSearch());
+        fillBaseBounds();
+        List<Subproblem> subproblems =
+                HypothesisGoal.searchRules(workspace, job, witnessPaths, candidates, rule -> trial.allowsSearch());
         if (trial.hasFailed()) {
             answer.setIsAbandoned(true);
         } else if (!subproblems.isEmpty() && !job.hasPacking() && job.getKind() == JobKind.GATHER) {

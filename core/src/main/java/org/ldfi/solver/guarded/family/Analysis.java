@@ -198,7 +198,9 @@ final class Analysis {
         for (int entry = 0; entry < all.size; entry++) {
             if (ClassSets.intersect(all.runs[entry].classes, family.classes()) != ClassSets.NONE) {
                 Runs runs = all.runs[entry];
-                boolean isFailing = evaluator.witnessed == null ? !runs.undetermined && all.getResult(entry) != ResultTable.PASS : runs.undetermined;
+                boolean isFailing = evaluator.witnessed == null
+                        ? !runs.undetermined && all.getResult(entry) != ResultTable.PASS
+                        : runs.undetermined;
                 roots.add(new Root(all.getResult(entry), runs, isFailing));
             }
         }
