@@ -95,6 +95,9 @@ final class JobPlanner {
 
     private int lastDeferredCount;
 
+    /** The part of the wave that packs take only if witnesses in the campaign's scope need it. */
+    private int reservedCount;
+
     JobPlanner(SearchOptions options, StrategyContext context, LineageStore store) {
         this.options = options;
         this.context = context;
@@ -205,7 +208,7 @@ final class JobPlanner {
 
     /** Returns whether a round that gathers {@code witnessCount} witnesses for {@code size} is among the last, and leaves workers idle. */
     boolean isNearEnd(int size, long witnessCount) {
-        return isRoundExpensive() && size == options.maxFaults() && witnessCount < context.getWorkerShare();
+        return isRoundExpensive() && size == options.maxFaults() && witnessCount < context.getWorkerShare() / 2;
     }
 
     /** The jobs of a long proof occupy every worker, and must not delay a smaller size. In a wave, the lineage goes first. */
@@ -219,12 +222,16 @@ final class JobPlanner {
      * Returns the most runs of the round, of which {@code awaitedCount} are open. If one wave of the workers is enough for a
      * round of packs, a second wave is better spent on the next round.
      */
-    int startWave(int awaitedCount) {
+    int startWave(int awaitedCount, boolean isAuditPending) {
         int share = context.getWorkerShare();
         int otherCount = Math.min(context.countOpenRuns() - awaitedCount, (int) (MAX_DISPLACED_SHARE * share));
         waveSize = shouldPack() && isRoundExpensive() && share >= PACKS_PER_ROUND
                 ? (int) (WAVE_SHARE * share) - otherCount
                 : Integer.MAX_VALUE;
+        boolean expectsAudit =
+                isAuditPending && lastRequiredCount > 0 && lastRequiredCount < (long) WITNESSES_PER_WORKER * share;
+        reservedCount = Math.min(lastDeferredCount + (expectsAudit ? options.auditCount() * 6 / 5 : 0), (int)
+                (MAX_DISPLACED_SHARE * waveSize));
         return waveSize;
     }
 
@@ -311,7 +318,7 @@ final class JobPlanner {
     private Packing.Builder planPacking(int partCount, ListedWitnesses witnesses) {
         boolean fillsOneWave = waveSize < Integer.MAX_VALUE;
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
-        int spreadCount = savesRounds ? waveSize - Math.min(lastDeferredCount, waveSize / 2) : PACKS_PER_ROUND;
+        int spreadCount = savesRounds ? waveSize - reservedCount : PACKS_PER_ROUND;
         return witnesses
                 .createPacking()
                 .setPackCount(spreadCount / partCount)

@@ -181,7 +181,7 @@ final class Packer {
             fillPacks(spreadCount, maxCount);
         }
         maxFaultCount = Integer.MAX_VALUE;
-        fillPacks(spreadCount, maxCount);
+        fillPacks(spreadCount, packing.getSpeculates() ? Math.max(1, packing.getPackCount() - singleCount) : maxCount);
         return packs;
     }
 
