@@ -42,7 +42,7 @@ final class RepeatPolicy {
     static final Duration TIME_LIMIT = Duration.ofSeconds(30);
 
     /** The void runs that must fit before {@link #TIME_LIMIT} applies: a streak of delays on used and on new processes. */
-    private static final int MIN_VOID_RUN_COUNT = 2 * RunClassifier.DELAYED_RUN_COUNT + 2;
+    private static final int MIN_VOID_RUN_COUNT = 2 * MAJORITY_RUN_COUNT + 2;
 
     /** Ends an experiment whose void failures keep coming. It has room for several refutations. */
     private static final int MAX_RUN_COUNT = 5 * REFUTATION_PASS_COUNT;

@@ -72,17 +72,17 @@ final class SettleTimes {
                 || call.delay().compareTo(timing.lateWindow()) > 0) {
             return false;
         }
-        Duration time = lengthenTime(getWaits(call.faults()).settleTime(), call.delay());
+        Duration time = extendTime(getWaits(call.faults()).settleTime(), call.delay());
         String event = call.callName() + " came " + call.delay().toMillis() + " ms after the run of [" + call.faults()
                 + "] had gone idle, so such runs";
         // The run's later calls follow from this one's rejection.
-        return lengthenSettleTime(collectServices(call.faults()), time, event) && ignoredRunIds.add(call.runId());
+        return extendSettleTime(collectServices(call.faults()), time, event) && ignoredRunIds.add(call.runId());
     }
 
     /** Nothing tells the run or the delay of a late call without a trace context, so runs wait for the whole window. */
     synchronized void addUntracedCall(String callName) {
         String service = callName.substring(0, callName.indexOf('.'));
-        lengthenSettleTime(
+        extendSettleTime(
                 Set.of(service),
                 timing.lateWindow(),
                 "the call " + callName + " arrived between runs and without a trace context, so runs with a fault in "
@@ -91,14 +91,14 @@ final class SettleTimes {
 
     /** Records that the check command passed after a run of {@code faults}, and failed {@code delay} later. */
     synchronized void addLateCheckFailure(FaultSet faults, Duration delay) {
-        Duration time = lengthenTime(getWaits(faults).recheckTime(), delay);
+        Duration time = extendTime(getWaits(faults).recheckTime(), delay);
         waitsByFaultedServices.merge(collectServices(faults), new Waits(Duration.ZERO, time), Waits::merge);
         invalidations.invalidateAnswers("expect.command failed " + delay.toMillis() + " ms after the run of [" + faults
                 + "], so such runs now repeat it for " + time.toMillis() + " ms");
     }
 
     /** Returns the time that replaces {@code current} after an event with {@code delay}; {@code current} if that covers it. */
-    private Duration lengthenTime(Duration current, Duration delay) {
+    private Duration extendTime(Duration current, Duration delay) {
         if (delay.plus(MARGIN.dividedBy(2)).compareTo(current) < 0) {
             return current;
         }
@@ -108,7 +108,7 @@ final class SettleTimes {
                 Math.min(Math.max(neededMs, grownMs), timing.lateWindow().toMillis()));
     }
 
-    private boolean lengthenSettleTime(Set<String> services, Duration time, String subject) {
+    private boolean extendSettleTime(Set<String> services, Duration time, String subject) {
         if (time.compareTo(getWaits(services).settleTime()) <= 0) {
             return false;
         }
