@@ -157,7 +157,7 @@ final class JobBatch {
         } else if (candidateCount == 0 || template.getEnumerates()) {
             if (tree.isComplete()) {
                 finishSearch(tree);
-            } else if (trees.size() == 1 && tree.isSearchingFamilies()) {
+            } else if (trees.size() == 1 && tree.isSearchingFamilies() && !template.getListsSets()) {
                 startBoundsIfDue(tree);
             } else if (trees.size() == 1 && !tree.template.getEnumerates() && tree.hasPendingJob()) {
                 startEnumerationIfDue(tree);
