@@ -36,15 +36,21 @@ final class FailureReporter {
     }
 
     void reportSets(JobBatch batch, int round) {
-        for (JobAnswer answer : batch.drainAnswers()) {
-            hasReports = true;
-            if (answer.hasFailingSets()) {
-                FailingSetDiagram sets = DiagramCodec.decodeDiagram(answer.getFailingSets());
-                context.reportFailingSets(sets, round);
-                if (batch.getSize() < options.maxFaults()) {
-                    smallerSets.addDiagram(sets);
-                }
+        List<JobAnswer> answers = batch.drainAnswers();
+        // A merge copies parts of the diagram of all sets so far, so the answers are united first.
+        DiagramBuilder united = new DiagramBuilder();
+        answers.stream()
+                .filter(JobAnswer::hasFailingSets)
+                .forEach(answer -> united.addDiagram(DiagramCodec.decodeDiagram(answer.getFailingSets())));
+        if (united.countSets() > 0) {
+            FailingSetDiagram sets = united.build();
+            context.reportFailingSets(sets, round);
+            if (batch.getSize() < options.maxFaults()) {
+                smallerSets.addDiagram(sets);
             }
+        }
+        for (JobAnswer answer : answers) {
+            hasReports = true;
             List<Fault> faults =
                     answer.getFaultIdsList().stream().map(Fault::parse).toList();
             for (IncompleteSet set : answer.getIncompleteSetsList()) {

@@ -27,6 +27,12 @@ final class JobBatch {
     private static final long MIN_EARLY_REPORT_WORK = 200_000_000;
     private static final int MIN_EARLY_REPORT_JOBS = 256;
 
+    /** Merging one answer takes a coordinator about 1 ms, and 15 ms once the batch has this many sets. An entry should take under a second. */
+    private static final long MIN_COSTLY_MERGE_SETS = 100_000;
+
+    private static final int MAX_UNREPORTED_ANSWERS = 256;
+    private static final int MAX_UNREPORTED_COSTLY_ANSWERS = 32;
+
     /** The bounds work alone until they have cost this share of the estimate for the perturbation analysis. */
     private static final double EXCLUSIVE_WORK_SHARE = 0.1;
 
@@ -49,6 +55,7 @@ final class JobBatch {
     private double exhaustiveWork;
     private double perturbationWork;
     private int answerCount;
+    private long setCount;
     private boolean searchesSubproblems;
 
     /** Opens {@code partCount} jobs that divide the rules, or the samples of an audit. */
@@ -120,11 +127,18 @@ final class JobBatch {
         return candidateCount;
     }
 
-    /** Returns whether to report sets before the batch ends. Doubling keeps the confirmations of displaced sets few. */
+    /**
+     * Returns whether to report sets before the batch ends: so that a long proof shows its findings, or so that no log entry
+     * has to merge many answers. Otherwise reports are rare, which keeps the confirmations of displaced sets few.
+     */
     boolean hasManyNewAnswers() {
-        return answerCount >= MIN_EARLY_REPORT_JOBS
-                && workCount > MIN_EARLY_REPORT_WORK
-                && Integer.bitCount(answerCount) == 1;
+        int unreportedCount = answers.size()
+                + trees.stream().mapToInt(JobTree::getUnreportedCount).sum();
+        return unreportedCount
+                        >= (setCount < MIN_COSTLY_MERGE_SETS ? MAX_UNREPORTED_ANSWERS : MAX_UNREPORTED_COSTLY_ANSWERS)
+                || (answerCount >= MIN_EARLY_REPORT_JOBS
+                        && workCount > MIN_EARLY_REPORT_WORK
+                        && Integer.bitCount(answerCount) == 1);
     }
 
     /** Returns the answers that list failing sets and have arrived since the last call. */
@@ -145,6 +159,7 @@ final class JobBatch {
         tree.acceptAnswer(jobId, answer);
         undeterminedSets.addAnswer(answer);
         answerCount++;
+        setCount += answer.getFailingSetCount();
         candidateCount += answer.getCandidateCount() + answer.getProbedKeysCount() / 2;
         // A candidate makes the lineage grow, which makes the subproblems obsolete. So they wait for the first jobs.
         searchesSubproblems |= isFinished();

@@ -124,6 +124,10 @@ final class JobTree {
         return new ProofProgress(getDecidedShare(), oldest.getService(), oldest.getCounter());
     }
 
+    int getUnreportedCount() {
+        return answers.size();
+    }
+
     /** Moves the answers that list failing sets to {@code destination}. */
     void drainAnswers(List<JobAnswer> destination) {
         destination.addAll(answers);
