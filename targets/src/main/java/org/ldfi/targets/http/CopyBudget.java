@@ -29,7 +29,7 @@ final class CopyBudget {
         long connectionCount =
                 Math.max(instanceCount, system.getOpenFileDescriptorCount() - initialDescriptorCount - instanceCount);
         // Concurrent runs share their pools, and need them at different times.
-        double descriptorCount = instanceCount + connectionCount * CONNECTION_GROWTH * Math.cbrt(file.concurrency());
+        double descriptorCount = instanceCount + connectionCount * CONNECTION_GROWTH * Math.sqrt(file.concurrency());
         double count =
                 (MAX_DESCRIPTOR_SHARE * system.getMaxFileDescriptorCount() - initialDescriptorCount) / descriptorCount;
         count = Math.min(
