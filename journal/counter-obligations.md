@@ -47,3 +47,23 @@ The differential tests found three, none of which a release had.
 In r6, o2 and o3 only 1 to 6% of the sets that the bounds propose make the watched test true. One crash satisfies the condition of many
 counters that it does not exhaust, and their tests are then free again. Size 2 of r6 takes 420 CPU s.
 [The perturbation analysis](perturbation-analysis.md) is the answer to that.
+
+## What each part gains beside the family search
+
+Each part was turned off alone. The figures are CPU seconds of jobs, or of the process in the last three rows, from one run each.
+
+| workload | all on | no obligations | no counter-only search | no conditions | no separation of path faults | no tracking |
+| --- | --- | --- | --- | --- | --- | --- |
+| A small mesh with a breaker for each call, with mid-run crashes, k=2 | 1.8 | **7.4** | **6.6** | 1.9 | 1.9 | 1.7 |
+| The same at k=3, for one request | 68 | not run | not run | 72 | 69 | 67 |
+| That mesh without probes | 12.3 | 13.1 | 13.4 | 12.5 | 11.9 | 12.6 |
+| One breaker for 80 services in sequence, without probes | 12.1 | 12.5 | 13.4 | 11.9 | 12.5 | 15.7 |
+| One budget for 80 parallel calls | 35 | not run | not run | 27 | 37 | 32 |
+| One budget for 80 services under six callers | 18 | not run | not run | 20 | 17 | 19 |
+| r2 | 103 | not run | not run | **50** | 99 | 93 |
+
+Obligations and the counter-only search pay where crashes in mid-run keep the family search out. Conditions and the separation of path faults gained
+nothing here, and r2 was quicker without conditions. They remain because no large mesh with mid-run crashes, and none that the bounds win against the family
+search, was measured without them. They are the next to delete. The summaries of idempotent writes and the orders of the perturbation analysis were not measured.
+
+`FAVORED_TIME_RATIO` was deleted without a measurement: the portfolio that it weighted no longer completes a size that the family search covers.

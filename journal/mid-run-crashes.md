@@ -32,3 +32,16 @@ pay for its points.
 
 Some libraries send the next hedge at once after a failure. Then start times depend on siblings' results, and the race is no longer
 described by its fields. The offsets are fixed instead, so a hedged call and a quorum are one span kind.
+
+## The last fault of a set
+
+When only a mid-run crash of one instance is left to choose, the search tried the bounds if that instance had over 20 such faults. On
+playback.yaml with all fault kinds, the bounds took 88% of the samples, since each attempt on a tracked instance carries an event.
+The search now derives the sets unless they need over 2,000 derivations.
+
+| one run each, on a busy machine | bounds from 20 faults on | derivations only |
+| --- | --- | --- |
+| Three nodes below a partition | 6.3; 7.7; 5.0 s | 0.85; 0.86; 0.57 s |
+
+With the new limit, k=2 completes in 566 s and 4,142 CPU s on 8 cores. The old limit was stopped, unfinished, after 302 s. The bounds are still
+about half of the samples.
