@@ -55,7 +55,7 @@ Each part was turned off alone. The figures are CPU seconds of jobs, or of the p
 | workload | all on | no obligations | no counter-only search | no conditions | no separation of path faults | no tracking |
 | --- | --- | --- | --- | --- | --- | --- |
 | A small mesh with a breaker for each call, with mid-run crashes, k=2 | 1.8 | **7.4** | **6.6** | 1.9 | 1.9 | 1.7 |
-| The same at k=3, for one request | 68 | not run | not run | 72 | 69 | 67 |
+| The same at k=3, for one request | 69 | not run | not run | 72 | 67 | 68 |
 | That mesh without probes | 12.3 | 13.1 | 13.4 | 12.5 | 11.9 | 12.6 |
 | One breaker for 80 services in sequence, without probes | 12.1 | 12.5 | 13.4 | 11.9 | 12.5 | 15.7 |
 | One budget for 80 parallel calls | 35 | not run | not run | 27 | 37 | 32 |
