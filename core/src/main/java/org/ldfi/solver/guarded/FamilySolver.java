@@ -16,6 +16,7 @@ import org.ldfi.solver.guarded.family.KnownFailures;
 import org.ldfi.solver.guarded.family.WitnessedHypotheses;
 import org.ldfi.solver.guarded.proto.FamilyMessage;
 import org.ldfi.solver.guarded.proto.Job;
+import org.ldfi.solver.guarded.proto.SetScope;
 import org.ldfi.solver.guarded.proto.Subproblem;
 
 /** Solves an enumeration job with the {@link FamilySearch}. */
@@ -59,7 +60,7 @@ final class FamilySolver implements FamilySearch.Listener {
         FamilySearch search = workspace.getFamilySearch(known.getIndex());
         search.setGoal(witnessed);
         List<FamilyMessage> remaining = search.searchFamilies(
-                job.hasSubproblem() ? job.getSubproblem().getFamiliesList() : search.listRoots(job.getSize(), known),
+                job.hasSubproblem() ? job.getSubproblem().getFamiliesList() : search.listRoots(job.getSize(), job.getScope() == SetScope.ONLY_PATH_FAULTS ? 0 : job.getSize(), known),
                 known,
                 job.getWorkLimit() / WORK_LIMIT_DIVISOR,
                 listener);

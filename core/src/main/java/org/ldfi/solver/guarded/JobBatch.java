@@ -17,7 +17,7 @@ import org.ldfi.solver.guarded.proto.SetScope;
  * first of them to end cancels the other. With the perturbation analysis that enumeration covers only the sets with a shared fault.
  * If it ends first, the same two methods then compete for the sets of path faults.
  *
- * <p>Where the family search applies, it is the first, and the bounds are its competitor.
+ * <p>Where the family search applies, it is the first, and those two methods together are its rivals.
  */
 final class JobBatch {
     static final long MIN_BOUNDS_WORK = 2_000_000;
@@ -36,6 +36,19 @@ final class JobBatch {
     /** The bounds work alone until they have cost this share of the estimate for the perturbation analysis. */
     private static final double EXCLUSIVE_WORK_SHARE = 0.1;
 
+    /** The side that won the last size gets this many times the time of the other. */
+    private static final int FAVORITE_TIME_RATIO = 8;
+
+    /** The bounds grow more slowly with the size than the families, so they get equal time for about three CPU minutes even so. */
+    private static final long EQUAL_WORK = 1_200_000_000;
+
+    /** The two sides of an enumeration. The rivals are the bounds and the perturbation analysis. */
+    enum Winner {
+        NONE,
+        FAMILIES,
+        RIVALS
+    }
+
     private final StrategyContext context;
     private final int workerCount;
     private final Job template;
@@ -50,6 +63,9 @@ final class JobBatch {
 
     private final UndeterminedSets undeterminedSets = new UndeterminedSets();
 
+    private Winner favorite = Winner.NONE;
+    private Winner winner = Winner.NONE;
+    private boolean prefersPortfolio;
     private int candidateCount;
     private long workCount;
     private double exhaustiveWork;
@@ -164,6 +180,7 @@ final class JobBatch {
         // A candidate makes the lineage grow, which makes the subproblems obsolete. So they wait for the first jobs.
         searchesSubproblems |= isFinished();
         workCount += answer.getWorkCount();
+        prefersPortfolio |= answer.getPrefersPortfolio();
         exhaustiveWork = Math.max(exhaustiveWork, answer.getExhaustiveWork());
         perturbationWork = Math.max(perturbationWork, answer.getPerturbationWork());
 
@@ -173,8 +190,8 @@ final class JobBatch {
             if (tree.isComplete()) {
                 finishSearch(tree);
             } else if (trees.size() == 1 && tree.isSearchingFamilies() && !template.getListsSets()) {
-                startBoundsIfDue(tree);
-            } else if (trees.size() == 1 && !tree.template.getEnumerates() && tree.hasPendingJob()) {
+                startRivalsIfDue(tree);
+            } else if (countRivals() == 1 && !tree.isSearchingFamilies() && !tree.template.getEnumerates() && tree.hasPendingJob()) {
                 startEnumerationIfDue(tree);
             }
             openPendingJobs();
@@ -190,31 +207,69 @@ final class JobBatch {
         SetScope scope = trees.get(0).template.getScope();
         Job enumeration = template.toBuilder()
                 .setEnumerates(true)
+                .setKnowsSmallerSets(false)
                 .setScope(scope == SetScope.ALL_SETS ? SetScope.WITH_SHARED_FAULT : scope)
                 .build();
         trees.add(new JobTree(context, enumeration, 1));
         searchesSubproblems = true;
     }
 
-    private void finishSearch(JobTree winner) {
+    private void finishSearch(JobTree finished) {
+        boolean hasFamilies = trees.get(0).isSearchingFamilies();
+        if (winner == Winner.NONE && hasFamilies && trees.size() > 1) {
+            winner = finished.isSearchingFamilies() ? Winner.FAMILIES : Winner.RIVALS;
+        }
         cancelJobs();
         trees.clear();
-        winner.drainAnswers(answers);
-        if (winner.template.getScope() == SetScope.WITH_SHARED_FAULT) {
+        finished.drainAnswers(answers);
+        if (finished.template.getScope() == SetScope.WITH_SHARED_FAULT) {
             trees.add(new JobTree(
                     context,
                     template.toBuilder().setScope(SetScope.ONLY_PATH_FAULTS).build(),
                     partCount));
-            startEnumeration();
+            favorite = Winner.NONE;
+            if (!hasFamilies) {
+                startEnumeration();
+            }
         }
     }
 
-    /** The bounds are much quicker on a hardened system whose counters are far from their limits. */
-    private void startBoundsIfDue(JobTree families) {
+    /** With few classes and few failing sets, the bounds or the perturbation analysis can be much quicker than the families. */
+    private void startRivalsIfDue(JobTree families) {
         if (families.getWorkCount() > template.getWorkLimit()) {
-            trees.add(new JobTree(
-                    context, template.toBuilder().setKnowsSmallerSets(false).build(), 1));
+            trees.add(new JobTree(context, families.template.toBuilder().setKnowsSmallerSets(false).build(), 1));
+            if (prefersPortfolio) {
+                // The first job of the bounds can take many seconds.
+                startEnumeration();
+            }
         }
+    }
+
+    private long countRivals() {
+        return trees.stream().filter(tree -> !tree.isSearchingFamilies()).count();
+    }
+
+    /** Returns which side has finished first, if both have run. */
+    Winner getWinner() {
+        return winner;
+    }
+
+    void setFavorite(Winner lastWinner) {
+        favorite = lastWinner;
+    }
+
+    /** Returns the work of a search, scaled so that the one with the least is the next to get a worker. */
+    private long weighWork(JobTree tree) {
+        long work = tree.estimateAssignedWork();
+        if (!tree.isSearchingFamilies()) {
+            return work;
+        }
+        long weighted = switch (favorite) {
+            case NONE -> work;
+            case RIVALS -> FAVORITE_TIME_RATIO * work;
+            case FAMILIES -> Math.min(work, EQUAL_WORK + (work - EQUAL_WORK) / FAVORITE_TIME_RATIO);
+        };
+        return weighted / Math.max(1, countRivals());
     }
 
     private void startEnumerationIfDue(JobTree bounded) {
@@ -223,8 +278,7 @@ final class JobBatch {
         } else if (bounded.getWorkCount() > MIN_BOUNDS_WORK + exhaustiveWork) {
             // The ceiling: the bounds of a whole question may cost as much as deriving every set, and no more.
             bounded.cancelJobs();
-            trees.set(
-                    0,
+            trees.set(trees.indexOf(bounded),
                     new JobTree(
                             context,
                             bounded.template.toBuilder().setEnumerates(true).build(),
@@ -238,7 +292,7 @@ final class JobBatch {
         long workLimit = template.getWorkLimit() + workCount / (WORK_LIMIT_DIVISOR * workerCount);
         while (searchesSubproblems && countOpenJobs() < maxOpenCount) {
             List<JobTree> ranked = trees.stream()
-                    .sorted(Comparator.comparingLong(JobTree::estimateAssignedWork))
+                    .sorted(Comparator.comparingLong(this::weighWork))
                     .toList();
             // The search that is ahead gets only idle workers. Its jobs may be far longer than those of the other.
             JobTree next = ranked.stream()

@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.StrategyContext;
@@ -85,6 +86,7 @@ final class JobPlanner {
     private boolean listsByFamilies;
 
     private boolean gathersBySize;
+    private @Nullable JobBatch lastEnumeration;
     private boolean prefersPortfolio;
 
     /** The runs of the current wave, or {@link Integer#MAX_VALUE} if a round is not one wave. */
@@ -290,7 +292,12 @@ final class JobPlanner {
         int partCount =
                 question.listing() == null ? 1 : question.listing().addRechecks(template, options.workerCount());
         template.setKnowsSmallerSets(question.isNextSize() && question.size() > 0 && question.listing() == null);
-        return new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
+        JobBatch batch = new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
+        if (template.getKnowsSmallerSets()) {
+            batch.setFavorite(lastEnumeration == null ? JobBatch.Winner.NONE : lastEnumeration.getWinner());
+            lastEnumeration = batch;
+        }
+        return batch;
     }
 
     /** Without probes, most hypotheses behind counters are out of reach, and the bounds may be too slow to show it. */

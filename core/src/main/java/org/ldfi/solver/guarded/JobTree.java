@@ -35,13 +35,6 @@ final class JobTree {
     /** The same for the family search. */
     private static final int FAMILY_TIME_FACTOR = 3;
 
-    /**
-     * Where the bounds beat the family search, they mostly need less than this work, about five CPU minutes. Past it the family search gets
-     * {@link #FAMILY_TIME_RATIO} times their time.
-     */
-    private static final long EQUAL_FAMILY_WORK = 1_500_000_000;
-
-    private static final int FAMILY_TIME_RATIO = 6;
 
     final Job template;
 
@@ -100,8 +93,7 @@ final class JobTree {
     /** Returns the work so far and an estimate for the open jobs, less the work that any search needs to list the same sets. */
     long estimateAssignedWork() {
         if (searchesFamilies) {
-            long work = FAMILY_TIME_FACTOR * workCount + openJobs.size() * template.getWorkLimit() / 2;
-            return Math.min(work, EQUAL_FAMILY_WORK + (work - EQUAL_FAMILY_WORK) / FAMILY_TIME_RATIO);
+            return FAMILY_TIME_FACTOR * workCount + openJobs.size() * template.getWorkLimit() / 2;
         }
         long work = workCount - setCount * WORK_PER_FAILING_SET + openJobs.size() * template.getWorkLimit() / 2;
         return template.getEnumerates() ? work : BOUNDS_TIME_FACTOR * work;

@@ -57,15 +57,15 @@ public final class FamilySearch {
         evaluator.witnessed = witnessed;
     }
 
-    /** Returns a family for each number of shared faults. Together they hold all sets of {@code size} faults. */
-    public List<FamilyMessage> listRoots(int size, KnownFailures known) {
+    /** Returns a family for each number of shared faults up to {@code maxSharedCount}, in sets of {@code size} faults. */
+    public List<FamilyMessage> listRoots(int size, int maxSharedCount, KnownFailures known) {
         BitSet classes = new BitSet();
         classes.set(0, index.classCount);
         List<FamilyMessage> roots = new ArrayList<>();
-        for (int sharedCount = size; sharedCount >= 0; sharedCount--) {
+        for (int sharedCount = maxSharedCount; sharedCount >= 0; sharedCount--) {
             List<Family.Region> regions =
                     sharedCount == size ? List.of() : List.of(new Family.Region(index.pathFaults, size - sharedCount));
-            Family root = new Family(index.toClassSet(classes), new int[0], List.of(), regions, 1.0 / (size + 1))
+            Family root = new Family(index.toClassSet(classes), new int[0], List.of(), regions, 1.0 / (maxSharedCount + 1))
                     .withPools(List.of(new Family.Pool(Bits.listIndexes(index.sharedFaults), sharedCount)));
             roots.add(FamilyCodec.encodeFamily(known.removeCompletions(root, -1)));
         }
