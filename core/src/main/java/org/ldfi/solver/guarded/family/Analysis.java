@@ -34,11 +34,17 @@ final class Analysis {
 
     private static final int MAX_UNCROWDED_COUNTERS = 48;
 
+    /** A search for modules costs as much as several families, so it is repeated after every third halving. */
+    private static final int MODULE_TRIAL_DIVISOR = 8;
+
     final Evaluator evaluator;
     final Family family;
 
     /** A bit for the pools and one for each region. It is set if the sets cannot fail without those faults. */
     private int neededParts;
+
+    /** The number of faults of the last enclosing family in which modules were looked for. */
+    private long moduleTrialSize = Long.MAX_VALUE;
 
     private final IntPredicate isCovered;
 
@@ -63,7 +69,7 @@ final class Analysis {
             int candidateCount,
             List<CounterModule> modules,
             int neededParts,
-            int partCount) {
+            int partCount, long moduleTrialSize) {
         /** Returns whether so many candidates open so many counters that evaluating {@code part} is slow, and will not decide it. */
         boolean isCrowded(Family part) {
             return part.countCandidates() > MAX_CROWDED_CANDIDATES && testResults.size() > MAX_UNCROWDED_COUNTERS;
@@ -86,6 +92,7 @@ final class Analysis {
             openCounters(hint);
         }
         if (hint != null) {
+            moduleTrialSize = hint.partCount == countParts() ? hint.moduleTrialSize : Long.MAX_VALUE;
             neededParts = hint.partCount == countParts() ? hint.neededParts : 0;
             hint.modules.forEach(this::addModule);
         }
@@ -147,6 +154,14 @@ final class Analysis {
                 .toList();
     }
 
+    /** Returns whether the family has shrunk enough since the last search for modules to repay another, and records it. */
+    boolean startModuleTrial() {
+        long size = family.countCandidates() + family.regions().stream().mapToLong(region -> region.faults().size).sum();
+        boolean isDue = size >= PathTree.UNBOUNDED || size < moduleTrialSize / MODULE_TRIAL_DIVISOR;
+        moduleTrialSize = isDue ? size : moduleTrialSize;
+        return isDue;
+    }
+
     private int countParts() {
         return family.injected().length + family.regions().size();
     }
@@ -188,7 +203,7 @@ final class Analysis {
     }
 
     Hint getHint() {
-        return new Hint(testResults, family.countCandidates(), modules, neededParts, countParts());
+        return new Hint(testResults, family.countCandidates(), modules, neededParts, countParts(), moduleTrialSize);
     }
 
     private void evaluateRoots() {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.objects.Reference2BooleanOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -70,7 +71,7 @@ record CounterModule(long passingCounts, List<Child> chain, Rule rule, PathTree 
     }
 
     /** Returns a module that {@code failing} violates and outside of which the family has a fault, or null. */
-    static @Nullable CounterModule findModule(Analysis analysis, Runs failing) {
+    static @Nullable CounterModule findModule(Analysis analysis, Runs failing, BitSet triedCounters) {
         Family family = analysis.family;
         GraphIndex index = analysis.evaluator.index;
         if (analysis.listOpenCounters().stream()
@@ -81,10 +82,11 @@ record CounterModule(long passingCounts, List<Child> chain, Rule rule, PathTree 
         }
         for (long usualCounts : index.usualFinalCounts) {
             Counter counter = index.graph.getCounters().get(Counts.getCounterIndex(usualCounts));
-            if (isDisjoint(failing, usualCounts) && !analysis.hasModule(counter)) {
+            if (isDisjoint(failing, usualCounts) && !analysis.hasModule(counter) && !triedCounters.get(counter.index)) {
+                triedCounters.set(counter.index);
                 CounterModule guess = createModule(index, usualCounts, findChain(analysis.listCovered(), counter));
                 CounterModule module =
-                        guess != null && guess.isViolatedBy(failing, family.classes()) && isUseful(guess, family)
+                        isUseful(guess, family)
                                 ? proveModule(analysis.evaluator, family, counter)
                                 : null;
                 if (isUseful(module, family)) {

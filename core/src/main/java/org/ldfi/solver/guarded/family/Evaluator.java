@@ -118,7 +118,7 @@ final class Evaluator {
     Evaluator(GraphIndex index, WorkMeter meter, long maxCachedCount) {
         this.index = index;
         this.meter = meter;
-        cache = new RunCache(maxCachedCount);
+        cache = new RunCache(meter, maxCachedCount);
         results = index.graph.getResults();
         races = new RaceEvaluator(results, this);
         onVariables = index.graph.createVariableSet();

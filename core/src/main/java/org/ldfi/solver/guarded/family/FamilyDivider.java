@@ -33,6 +33,8 @@ final class FamilyDivider {
     /** The failing runs of the root that reach all faults. */
     private List<Runs> failing = List.of();
 
+    private boolean hasTriedModules;
+
     FamilyDivider(Analysis analysis, KnownFailures known, FamilySearch.Listener listener) {
         this.analysis = analysis;
         this.known = known;
@@ -50,10 +52,10 @@ final class FamilyDivider {
             if (failing.isEmpty()) {
                 return List.of();
             } else if (!analysis.closeUnreachedCounters()) {
-                Runs target = analysis.findSimplestFailure();
-                if (analysis.evaluator.witnessed == null && addModule()) {
+                if (analysis.evaluator.witnessed == null && !hasTriedModules && addModules()) {
                     continue;
                 }
+                Runs target = analysis.findSimplestFailure();
                 for (Runs runs : failing) {
                     CounterModule module = analysis.findModule(runs);
                     List<Family> parts = module == null ? null : module.splitFamily(family);
@@ -70,16 +72,19 @@ final class FamilyDivider {
         }
     }
 
-    /** Returns whether it has found a further module for one of the failing runs. */
-    private boolean addModule() {
-        for (Runs runs : failing) {
-            CounterModule module = CounterModule.findModule(analysis, runs);
+    /** Returns whether it has found further modules for the failing runs. */
+    private boolean addModules() {
+        hasTriedModules = true;
+        boolean hasFound = false;
+        BitSet tried = new BitSet();
+        for (Runs runs : analysis.startModuleTrial() ? failing : List.<Runs>of()) {
+            CounterModule module = CounterModule.findModule(analysis, runs, tried);
             if (module != null) {
                 analysis.addModule(module);
-                return true;
+                hasFound = true;
             }
         }
-        return false;
+        return hasFound;
     }
 
     private List<Family> divideByTarget(Runs target, Blame blame) {

@@ -20,13 +20,13 @@ import org.ldfi.solver.guarded.proto.FamilyMessage;
  */
 public final class FamilySearch {
     /** A cached node takes about this much, with its counts and its part of the tables. */
-    private static final int BYTES_PER_NODE = 120;
+    private static final int BYTES_PER_NODE = 160;
 
-    /** Each thread caches two generations of nodes. Together they take a quarter of the heap. */
-    private static final int HEAP_DIVISOR = 8;
+    /** Each thread caches two generations of nodes. Together they take a third of the heap. */
+    private static final int HEAP_DIVISOR = 6;
 
     /** A larger cache gains little, and each collection would copy it. */
-    private static final long MAX_CACHED_NODE_COUNT = 200_000;
+    private static final long MAX_CACHED_NODE_COUNT = Long.getLong("cache", 400_000);
 
     private final GraphIndex index;
     private final WorkMeter meter;

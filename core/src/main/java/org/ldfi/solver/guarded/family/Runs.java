@@ -9,7 +9,7 @@ import org.ldfi.lineage.graph.ResultTable;
 /**
  * A set of runs of some spans, as an expression over the runs of their parts, with ranges that cover all of them. Times count
  * from the start of the runs. The expression names no absolute path, so all attempts of a call can share it. Only the method
- * that creates a node changes it, apart from the memo {@link #additionTimes}.
+ * that creates a node changes it, apart from the memos.
  */
 abstract sealed class Runs {
     /** How many faults of each region the runs reach; see {@link Family#getFullMask}. */
@@ -48,6 +48,9 @@ abstract sealed class Runs {
     int height;
 
     AdditionTimes @Nullable [] additionTimes;
+
+    /** See {@link RunCache}. */
+    int cacheMark;
 
     static long addTimes(long firstMs, long secondMs) {
         return Math.min(Derivation.NEVER_MS, firstMs + secondMs);
