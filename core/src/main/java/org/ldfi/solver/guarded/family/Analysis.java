@@ -37,6 +37,14 @@ final class Analysis {
     /** A search for modules costs as much as several families, so it is repeated after every third halving. */
     private static final int MODULE_TRIAL_DIVISOR = 8;
 
+    private static final int FEW_OPEN_COUNTERS = 8;
+
+    /** Fewer candidates are not what makes a family costly. */
+    private static final int MIN_COSTLY_CANDIDATES = 16;
+
+    /** Once a family with candidates has cost this much, which is several usual families, halving a pool costs less than narrowing. */
+    private static final long MAX_WORK_WITH_CANDIDATES = Long.getLong("famwork", 150_000);
+
     final Evaluator evaluator;
     final Family family;
 
@@ -46,6 +54,7 @@ final class Analysis {
     /** The number of faults of the last enclosing family in which modules were looked for. */
     private long moduleTrialSize = Long.MAX_VALUE;
 
+    private final long startWork;
     private final IntPredicate isCovered;
 
     /** By the index of an open counter, the possible results of its tests. */
@@ -83,6 +92,7 @@ final class Analysis {
     Analysis(Evaluator evaluator, Family family, IntPredicate isCovered, @Nullable Hint hint) {
         this.evaluator = evaluator;
         this.family = family;
+        startWork = evaluator.meter.getCount();
         this.isCovered = isCovered;
         if (hint != null && hint.candidateCount - family.countCandidates() <= 1) {
             // Most rules are cached with the results of a family that is so similar.
@@ -139,6 +149,11 @@ final class Analysis {
         return modules.stream().anyMatch(module -> Counts.getCounterIndex(module.passingCounts()) == counter.index);
     }
 
+    /** Returns whether so few breakers and budgets are open that further analyses of the family are cheap. */
+    boolean hasFewOpenCounters() {
+        return listOpenCounters().stream().filter(open -> !open.hasFinalTest()).count() <= FEW_OPEN_COUNTERS;
+    }
+
     List<Counter> listOpenCounters() {
         return testResults
                 .keySet()
@@ -160,6 +175,13 @@ final class Analysis {
         boolean isDue = size >= PathTree.UNBOUNDED || size < moduleTrialSize / MODULE_TRIAL_DIVISOR;
         moduleTrialSize = isDue ? size : moduleTrialSize;
         return isDue;
+    }
+
+    /** Returns whether the family's pools should be divided without further analysis. */
+    boolean isTooCostly() {
+        return getHint().isCrowded(family)
+                || (family.countCandidates() > MIN_COSTLY_CANDIDATES
+                        && evaluator.meter.getCount() - startWork > MAX_WORK_WITH_CANDIDATES);
     }
 
     private int countParts() {
@@ -264,7 +286,7 @@ final class Analysis {
 
     /** Returns whether it has decided a further test of {@code counters}, which must be open. */
     boolean narrowTests(Collection<Counter> counters) {
-        if (narrowingCount == MAX_NARROWING_ROUNDS || getHint().isCrowded(family)) {
+        if (narrowingCount == MAX_NARROWING_ROUNDS || isTooCostly()) {
             return false;
         }
         boolean hasChanged = false;

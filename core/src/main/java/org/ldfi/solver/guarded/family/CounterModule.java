@@ -29,9 +29,6 @@ import org.ldfi.solver.guarded.family.Runs.Span;
  * @param pathFaults the path faults in the span
  */
 record CounterModule(long passingCounts, List<Child> chain, Rule rule, PathTree pathFaults) {
-    /** With more open breakers and budgets, the proof is costly, and some of them reach into any span. */
-    private static final int MAX_OPEN_COUNT = 8;
-
     /** Returns whether each of {@code runs} for one of {@code classes} starts the span and has a count that fails. */
     boolean isViolatedBy(Runs runs, long[] classes) {
         return isDisjoint(runs, passingCounts)
@@ -74,10 +71,7 @@ record CounterModule(long passingCounts, List<Child> chain, Rule rule, PathTree 
     static @Nullable CounterModule findModule(Analysis analysis, Runs failing, BitSet triedCounters) {
         Family family = analysis.family;
         GraphIndex index = analysis.evaluator.index;
-        if (analysis.listOpenCounters().stream()
-                        .filter(open -> !open.hasFinalTest())
-                        .count()
-                > MAX_OPEN_COUNT) {
+        if (!analysis.hasFewOpenCounters()) {
             return null;
         }
         for (long usualCounts : index.usualFinalCounts) {

@@ -88,11 +88,11 @@ final class FamilyDivider {
     }
 
     private List<Family> divideByTarget(Runs target, Blame blame) {
-        if (analysis.getHint().isCrowded(family)) {
+        if (analysis.isTooCostly()) {
             List<Family> parts = PoolSplits.splitByBlame(family, blame);
             return parts == null ? PoolSplits.halveLargest(family) : parts;
         }
-        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty() ? findUndecidedSubsets() : analysis;
+        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty() ? findUndecidedSubsets(target.mask != fullMask) : analysis;
         List<Family> parts = subsets == analysis ? null : divideForSubsets(subsets);
         parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
         if (parts == null) {
@@ -125,14 +125,13 @@ final class FamilyDivider {
      * Returns the analysis of subsets that may fail too, without as many pools and regions as possible, or else {@link #analysis}.
      * The subsets are known to pass or fail, so dividing the faults that they lack would not decide the family.
      */
-    private Analysis findUndecidedSubsets() {
+    private Analysis findUndecidedSubsets(boolean hasPartialFailure) {
         Analysis smallest = analysis;
         for (int part = -1; part < family.regions().size(); part++) {
             Family larger = smallest.family;
             boolean isDivisible = part < 0 ? !larger.pools().isEmpty() : larger.getFaults(part).size > 1;
-            // With pools, evaluating the subsets costs as much as the family, and it is rarely the regions that are not
-            // needed.
-            isDivisible &= part < 0 || larger.pools().isEmpty();
+            // With candidates that open many counters, evaluating the subsets costs more than it saves.
+            isDivisible &= part < 0 || larger.pools().isEmpty() || (hasPartialFailure && analysis.hasFewOpenCounters());
             Family smaller = !isDivisible || analysis.isNeeded(part)
                     ? null
                     : part < 0 ? larger.withPools(List.of()) : larger.withoutRegion(part);
