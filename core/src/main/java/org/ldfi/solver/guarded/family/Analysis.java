@@ -34,9 +34,6 @@ final class Analysis {
 
     private static final int MAX_UNCROWDED_COUNTERS = 48;
 
-    /** A search for modules costs as much as several families, so it is repeated after every third halving. */
-    private static final int MODULE_TRIAL_DIVISOR = 8;
-
     private static final int FEW_OPEN_COUNTERS = 8;
 
     /** Fewer candidates are not what makes a family costly. */
@@ -48,11 +45,7 @@ final class Analysis {
     final Evaluator evaluator;
     final Family family;
 
-    /** A bit for the pools and one for each region. It is set if the sets cannot fail without those faults. */
-    private int neededParts;
-
-    /** The number of faults of the last enclosing family in which modules were looked for. */
-    private long moduleTrialSize = Long.MAX_VALUE;
+    final Advice advice;
 
     private final long startWork;
     private final IntPredicate isCovered;
@@ -73,12 +66,7 @@ final class Analysis {
     private record Root(int result, Runs runs, boolean isFailing) {}
 
     /** The test results of a family, which cover the runs of its parts that reach all faults. */
-    record Hint(
-            Int2ObjectMap<PathTree> testResults,
-            int candidateCount,
-            List<CounterModule> modules,
-            int neededParts,
-            int partCount, long moduleTrialSize) {
+    record Hint(Int2ObjectMap<PathTree> testResults, int candidateCount, List<CounterModule> modules, Advice advice) {
         /** Returns whether so many candidates open so many counters that evaluating {@code part} is slow, and will not decide it. */
         boolean isCrowded(Family part) {
             return part.countCandidates() > MAX_CROWDED_CANDIDATES && testResults.size() > MAX_UNCROWDED_COUNTERS;
@@ -92,6 +80,7 @@ final class Analysis {
     Analysis(Evaluator evaluator, Family family, IntPredicate isCovered, @Nullable Hint hint) {
         this.evaluator = evaluator;
         this.family = family;
+        advice = new Advice(family, hint == null ? null : hint.advice);
         startWork = evaluator.meter.getCount();
         this.isCovered = isCovered;
         if (hint != null && hint.candidateCount - family.countCandidates() <= 1) {
@@ -102,8 +91,6 @@ final class Analysis {
             openCounters(hint);
         }
         if (hint != null) {
-            moduleTrialSize = hint.partCount == countParts() ? hint.moduleTrialSize : Long.MAX_VALUE;
-            neededParts = hint.partCount == countParts() ? hint.neededParts : 0;
             hint.modules.forEach(this::addModule);
         }
     }
@@ -169,32 +156,11 @@ final class Analysis {
                 .toList();
     }
 
-    /** Returns whether the family has shrunk enough since the last search for modules to repay another, and records it. */
-    boolean startModuleTrial() {
-        long size = family.countCandidates() + family.regions().stream().mapToLong(region -> region.faults().size).sum();
-        boolean isDue = size >= PathTree.UNBOUNDED || size < moduleTrialSize / MODULE_TRIAL_DIVISOR;
-        moduleTrialSize = isDue ? size : moduleTrialSize;
-        return isDue;
-    }
-
     /** Returns whether the family's pools should be divided without further analysis. */
     boolean isTooCostly() {
         return getHint().isCrowded(family)
                 || (family.countCandidates() > MIN_COSTLY_CANDIDATES
                         && evaluator.meter.getCount() - startWork > MAX_WORK_WITH_CANDIDATES);
-    }
-
-    private int countParts() {
-        return family.injected().length + family.regions().size();
-    }
-
-    /** @param part the index of a region, or -1 for the pools */
-    boolean isNeeded(int part) {
-        return (neededParts >> part + 1 & 1) != 0;
-    }
-
-    void setNeeded(int part) {
-        neededParts |= 1 << part + 1;
     }
 
     /** Narrows the tests until no run that reaches all faults fails, and returns whether one still does. */
@@ -225,7 +191,7 @@ final class Analysis {
     }
 
     Hint getHint() {
-        return new Hint(testResults, family.countCandidates(), modules, neededParts, countParts(), moduleTrialSize);
+        return new Hint(testResults, family.countCandidates(), modules, advice);
     }
 
     private void evaluateRoots() {

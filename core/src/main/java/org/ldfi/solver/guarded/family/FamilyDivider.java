@@ -77,7 +77,7 @@ final class FamilyDivider {
         hasTriedModules = true;
         boolean hasFound = false;
         BitSet tried = new BitSet();
-        for (Runs runs : analysis.startModuleTrial() ? failing : List.<Runs>of()) {
+        for (Runs runs : analysis.advice.startModuleTrial() ? failing : List.<Runs>of()) {
             CounterModule module = CounterModule.findModule(analysis, runs, tried);
             if (module != null) {
                 analysis.addModule(module);
@@ -126,27 +126,39 @@ final class FamilyDivider {
      * The subsets are known to pass or fail, so dividing the faults that they lack would not decide the family.
      */
     private Analysis findUndecidedSubsets(boolean hasPartialFailure) {
+        Advice advice = analysis.advice;
         Analysis smallest = analysis;
+        int droppedParts = 0;
         for (int part = -1; part < family.regions().size(); part++) {
-            Family larger = smallest.family;
-            boolean isDivisible = part < 0 ? !larger.pools().isEmpty() : larger.getFaults(part).size > 1;
-            // With candidates that open many counters, evaluating the subsets costs more than it saves.
-            isDivisible &= part < 0 || larger.pools().isEmpty() || (hasPartialFailure && analysis.hasFewOpenCounters());
-            Family smaller = !isDivisible || analysis.isNeeded(part)
-                    ? null
-                    : part < 0 ? larger.withPools(List.of()) : larger.withoutRegion(part);
-            if (smaller != null
-                    && (smaller.injected().length + smaller.pools().size() > 0 || smaller.getFullMask() != 0)) {
+            Family smaller = (advice.neededParts & Advice.getPartBit(part)) != 0 ? null : dropPart(smallest.family, part, hasPartialFailure);
+            if (smaller != null) {
                 int mask = smaller.getFullMask();
-                Analysis subsets = new Analysis(analysis.evaluator, smaller, each -> each == mask, null);
+                int parts = droppedParts | Advice.getPartBit(part);
+                Analysis subsets = new Analysis(analysis.evaluator, smaller, each -> each == mask, advice.subsetHints.get(parts));
                 if (subsets.mayFailAfterNarrowing()) {
                     smallest = subsets;
+                    droppedParts = parts;
+                    advice.subsetHints.put(parts, subsets.getHint());
                 } else if (smallest == analysis) {
-                    analysis.setNeeded(part);
+                    advice.neededParts |= Advice.getPartBit(part);
                 }
             }
         }
         return smallest;
+    }
+
+    /** Returns {@code larger} without its pools or a region of several faults, or null if that is not worth an analysis. */
+    private @Nullable Family dropPart(Family larger, int part, boolean hasPartialFailure) {
+        // With candidates that open many counters, evaluating the subsets costs more than it saves.
+        boolean isDropped = part < 0
+                ? !larger.pools().isEmpty()
+                : larger.getFaults(part).size > 1
+                        && (larger.pools().isEmpty() || (hasPartialFailure && analysis.hasFewOpenCounters()));
+        if (!isDropped) {
+            return null;
+        }
+        Family smaller = part < 0 ? larger.withPools(List.of()) : larger.withoutRegion(part);
+        return smaller.injected().length + smaller.pools().size() + smaller.getFullMask() == 0 ? null : smaller;
     }
 
     /** Returns null if nothing in {@code subsets} is worth dividing. */
