@@ -25,12 +25,12 @@ final class Analysis {
     private static final int MAX_NARROWING_ROUNDS = 12;
 
     /** Candidates make retries possible everywhere, so the paths below are many, and their tests can rarely be decided. */
-    private static final int MAX_VISITS_WITH_CANDIDATES = 5000;
+    private static final int MAX_VISITS_WITH_CANDIDATES = Integer.getInteger("visits", 5000);
 
     private static final int MAX_VISITS = 100_000;
 
     /** With breakers on every call, families pass with up to about 100 candidates, which open some 30 counters. */
-    private static final int MAX_CROWDED_CANDIDATES = 112;
+    private static final int MAX_CROWDED_CANDIDATES = Integer.getInteger("crowd", 112);
 
     private static final int MAX_UNCROWDED_COUNTERS = 48;
 

@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Reference2LongMap;
 import it.unimi.dsi.fastutil.objects.Reference2LongOpenHashMap;
 import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
@@ -36,8 +38,10 @@ final class Blame {
 
     private final Int2DoubleMap variableScores = new Int2DoubleOpenHashMap();
     private final Reference2LongMap<Runs> visitsByRuns = new Reference2LongOpenHashMap<>();
+    private final Set<Runs> timedRuns = new ReferenceOpenHashSet<>();
     private final WorkMeter meter;
     private final long[] classes;
+    private boolean isWalkingTimes;
 
     /** Which alternative of a union the walk prefers. */
     enum Preference {
@@ -152,7 +156,30 @@ final class Blame {
         return further;
     }
 
-    private boolean isWalkingTimes;
+    /** Blames the delays before each addition that follows an undecided test of its counter, such as two writes that may tie. */
+    private void walkAdditionTimes(@Nullable Runs runs, int counterIndex, boolean holdsAll) {
+        if (runs == null
+                || (runs.testFilter >>> counterIndex & 1) == 0
+                || Counts.getMax(Counts.getRange(runs.counts, counterIndex)) == 0
+                || ClassSets.intersect(runs.classes, classes) == ClassSets.NONE
+                || !timedRuns.add(runs)) {
+            return;
+        }
+        meter.addWork(1);
+        if (runs instanceof Pair pair) {
+            boolean addsLeft = Counts.getMax(Counts.getRange(pair.left.counts, counterIndex)) > 0;
+            boolean addsRight = Counts.getMax(Counts.getRange(pair.right.counts, counterIndex)) > 0;
+            boolean operandHoldsAll = holdsAll && (pair.operator == Operator.UNION || addsLeft != addsRight);
+            // A delay before all additions does not change their order.
+            if (pair.operator == Operator.SEQUENCE && addsRight && !operandHoldsAll) {
+                walkRuns(pair.left, Preference.LONGEST, -1, 1);
+            }
+            walkAdditionTimes(pair.left, counterIndex, operandHoldsAll);
+            walkAdditionTimes(pair.right, counterIndex, operandHoldsAll);
+        } else if (runs instanceof Span span) {
+            walkAdditionTimes(span.operand, counterIndex, holdsAll);
+        }
+    }
 
     private int walkUnion(Pair pair, Preference preference, int counterIndex, double score) {
         boolean hasLeft = ClassSets.intersect(pair.left.classes, classes) != ClassSets.NONE;
@@ -212,6 +239,9 @@ final class Blame {
             long selected = span.selectedCounts & Long.MAX_VALUE;
             int index = Counts.getCounterIndex(selected);
             boolean needsMore = Counts.getMin(selected) > Counts.getMin(Counts.getRange(operand.counts, index));
+            if (needsMore && Counts.getMin(selected) > 1) {
+                walkAdditionTimes(operand, index, true);
+            }
             return walkRuns(operand, preference, counterIndex, score)
                     | walkRuns(
                             operand,

@@ -92,7 +92,7 @@ final class FamilyDivider {
             List<Family> parts = PoolSplits.splitByBlame(family, blame);
             return parts == null ? PoolSplits.halveLargest(family) : parts;
         }
-        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty() ? findUndecidedSubsets(target.mask != fullMask) : analysis;
+        Analysis subsets = !Boolean.getBoolean("nofocus") && (target.mask != fullMask || !family.pools().isEmpty()) ? findUndecidedSubsets(target.mask != fullMask) : analysis;
         List<Family> parts = subsets == analysis ? null : divideForSubsets(subsets);
         parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
         if (parts == null) {
@@ -108,17 +108,33 @@ final class FamilyDivider {
         } else if (family.pools().isEmpty() && !ClassSets.containsAll(undecidedClasses, family.classes())) {
             return family.splitClasses(undecidedClasses);
         }
-        boolean needsTests = !blame.counters.isEmpty();
-        parts = !needsTests && target.mask == fullMask ? separateReached(others) : null;
-        for (int index = 0; parts == null && target.mask != fullMask && index < blame.counters.size(); index++) {
-            parts = separateAdding(blame.counters.get(index));
+        if (target.mask == fullMask && blame.counters.isEmpty()) {
+            parts = separateReached(others);
+        } else if (target.mask != fullMask && !blame.counters.isEmpty() && subsets == analysis && !(Boolean.getBoolean("nofocus") && findUndecidedSubsets(true) != analysis)) {
+            parts = splitForTests(blame);
         }
         if (parts != null) {
             return parts;
         }
-        analysis.listRuns(fullMask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        parts = splitByBlame(blame, fullMask, needsTests && target.mask != fullMask);
+        analysis.listOthers(target.mask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+        parts = splitByBlame(blame, target.mask);
+        if (parts == null && target.mask != fullMask) {
+            // The runs that reach fewer faults are only a guess, and may fail for no reason that the family has.
+            analysis.listRuns(fullMask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
+            parts = splitByBlame(blame, fullMask);
+        }
         return parts == null ? splitBlindly() : parts;
+    }
+
+    /** The blamed tests may be true only because of faults that the blamed run does not reach. */
+    private @Nullable List<Family> splitForTests(Blame blame) {
+        for (Counter counter : blame.counters) {
+            List<Family> parts = separateAdding(counter);
+            if (parts != null) {
+                return parts;
+            }
+        }
+        return divideRegion(fullMask);
     }
 
     /**
@@ -183,7 +199,7 @@ final class FamilyDivider {
             return parts;
         }
         subsets.listOthers(mask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        return splitByBlame(blame, mask, false);
+        return splitByBlame(blame, mask);
     }
 
     private Map<FaultRef, long[]> collectFaults(List<Runs> runs, int regionIndex, long[] counts) {
@@ -258,19 +274,15 @@ final class FamilyDivider {
         return index.isOpenAttribute(variable, family.classes());
     }
 
-    /**
-     * Divides on the candidate, attribute test or region of {@code mask} that has the highest score. Returns null if there is none.
-     *
-     * @param prefersRegions whether to divide the classes only once each region has one fault
-     */
-    private @Nullable List<Family> splitByBlame(Blame blame, int mask, boolean prefersRegions) {
+    /** Divides on the candidate, attribute test or region of {@code mask} that has the highest score. Returns null if there is none. */
+    private @Nullable List<Family> splitByBlame(Blame blame, int mask) {
         List<Family> parts = PoolSplits.splitByBlame(family, blame);
         if (parts != null) {
             return parts;
         }
         int attribute = blame.chooseVariable(this::isOpenAttribute);
-        double bestScore = attribute < 0 ? 0 : blame.getScore(attribute);
-        int bestMask = attribute < 0 || prefersRegions ? mask : 0;
+        double bestScore = attribute < 0 ? -1 : blame.getScore(attribute);
+        int bestMask = 0;
         for (int region = 0; region < family.regions().size(); region++) {
             double score = family.regions().get(region).count() > 1 ? Double.MAX_VALUE : blame.regionScores[region];
             if (Family.getCount(mask, region) > 0 && family.getFaults(region).size > 1 && score > bestScore) {
@@ -406,7 +418,7 @@ final class FamilyDivider {
             }
         }
         failing.forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        List<Family> parts = splitByBlame(blame, 0, false);
+        List<Family> parts = splitByBlame(blame, 0);
         return parts == null ? splitBlindly() : parts;
     }
 }
