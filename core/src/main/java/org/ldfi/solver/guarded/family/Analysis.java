@@ -25,12 +25,12 @@ final class Analysis {
     private static final int MAX_NARROWING_ROUNDS = 12;
 
     /** Candidates make retries possible everywhere, so the paths below are many, and their tests can rarely be decided. */
-    private static final int MAX_VISITS_WITH_CANDIDATES = Integer.getInteger("visits", 5000);
+    private static final int MAX_VISITS_WITH_CANDIDATES = 5000;
 
     private static final int MAX_VISITS = 100_000;
 
     /** With breakers on every call, families pass with up to about 100 candidates, which open some 30 counters. */
-    private static final int MAX_CROWDED_CANDIDATES = Integer.getInteger("crowd", 112);
+    private static final int MAX_CROWDED_CANDIDATES = 112;
 
     private static final int MAX_UNCROWDED_COUNTERS = 48;
 
@@ -40,7 +40,7 @@ final class Analysis {
     private static final int MIN_COSTLY_CANDIDATES = 16;
 
     /** Once a family with candidates has cost this much, which is several usual families, halving a pool costs less than narrowing. */
-    private static final long MAX_WORK_WITH_CANDIDATES = Long.getLong("famwork", 150_000);
+    private static final long MAX_WORK_WITH_CANDIDATES = 150_000;
 
     final Evaluator evaluator;
     final Family family;

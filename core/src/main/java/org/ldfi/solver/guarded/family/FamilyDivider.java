@@ -92,7 +92,7 @@ final class FamilyDivider {
             List<Family> parts = PoolSplits.splitByBlame(family, blame);
             return parts == null ? PoolSplits.halveLargest(family) : parts;
         }
-        Analysis subsets = !Boolean.getBoolean("nofocus") && (target.mask != fullMask || !family.pools().isEmpty()) ? findUndecidedSubsets(target.mask != fullMask) : analysis;
+        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty() ? findUndecidedSubsets(target.mask != fullMask) : analysis;
         List<Family> parts = subsets == analysis ? null : divideForSubsets(subsets);
         parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
         if (parts == null) {
@@ -110,7 +110,7 @@ final class FamilyDivider {
         }
         if (target.mask == fullMask && blame.counters.isEmpty()) {
             parts = separateReached(others);
-        } else if (target.mask != fullMask && !blame.counters.isEmpty() && subsets == analysis && !(Boolean.getBoolean("nofocus") && findUndecidedSubsets(true) != analysis)) {
+        } else if (target.mask != fullMask && !blame.counters.isEmpty() && subsets == analysis) {
             parts = splitForTests(blame);
         }
         if (parts != null) {

@@ -26,7 +26,7 @@ public final class FamilySearch {
     private static final int HEAP_DIVISOR = 6;
 
     /** A larger cache gains little, and each collection would copy it. */
-    private static final long MAX_CACHED_NODE_COUNT = Long.getLong("cache", 400_000);
+    private static final long MAX_CACHED_NODE_COUNT = 400_000;
 
     private final GraphIndex index;
     private final WorkMeter meter;
