@@ -60,7 +60,10 @@ final class FamilySolver implements FamilySearch.Listener {
         FamilySearch search = workspace.getFamilySearch(known.getIndex());
         search.setGoal(witnessed);
         List<FamilyMessage> remaining = search.searchFamilies(
-                job.hasSubproblem() ? job.getSubproblem().getFamiliesList() : search.listRoots(job.getSize(), job.getScope() == SetScope.ONLY_PATH_FAULTS ? 0 : job.getSize(), known),
+                job.hasSubproblem()
+                        ? job.getSubproblem().getFamiliesList()
+                        : search.listRoots(
+                                job.getSize(), job.getScope() == SetScope.ONLY_PATH_FAULTS ? 0 : job.getSize(), known),
                 known,
                 job.getWorkLimit() / WORK_LIMIT_DIVISOR,
                 listener);

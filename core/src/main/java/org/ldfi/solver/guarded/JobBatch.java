@@ -191,7 +191,10 @@ final class JobBatch {
                 finishSearch(tree);
             } else if (trees.size() == 1 && tree.isSearchingFamilies() && !template.getListsSets()) {
                 startRivalsIfDue(tree);
-            } else if (countRivals() == 1 && !tree.isSearchingFamilies() && !tree.template.getEnumerates() && tree.hasPendingJob()) {
+            } else if (countRivals() == 1
+                    && !tree.isSearchingFamilies()
+                    && !tree.template.getEnumerates()
+                    && tree.hasPendingJob()) {
                 startEnumerationIfDue(tree);
             }
             openPendingJobs();
@@ -237,7 +240,10 @@ final class JobBatch {
     /** With few classes and few failing sets, the bounds or the perturbation analysis can be much quicker than the families. */
     private void startRivalsIfDue(JobTree families) {
         if (families.getWorkCount() > template.getWorkLimit()) {
-            trees.add(new JobTree(context, families.template.toBuilder().setKnowsSmallerSets(false).build(), 1));
+            trees.add(new JobTree(
+                    context,
+                    families.template.toBuilder().setKnowsSmallerSets(false).build(),
+                    1));
             if (prefersPortfolio) {
                 // The first job of the bounds can take many seconds.
                 startEnumeration();
@@ -278,7 +284,8 @@ final class JobBatch {
         } else if (bounded.getWorkCount() > MIN_BOUNDS_WORK + exhaustiveWork) {
             // The ceiling: the bounds of a whole question may cost as much as deriving every set, and no more.
             bounded.cancelJobs();
-            trees.set(trees.indexOf(bounded),
+            trees.set(
+                    trees.indexOf(bounded),
                     new JobTree(
                             context,
                             bounded.template.toBuilder().setEnumerates(true).build(),

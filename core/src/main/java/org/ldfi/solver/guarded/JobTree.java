@@ -35,7 +35,6 @@ final class JobTree {
     /** The same for the family search. */
     private static final int FAMILY_TIME_FACTOR = 3;
 
-
     final Job template;
 
     private final StrategyContext context;

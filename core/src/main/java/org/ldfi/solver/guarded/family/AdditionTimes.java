@@ -25,13 +25,17 @@ record AdditionTimes(int counterIndex, long[] earliestMs, long[] latestMs, long[
 
     private static final long[] AT_START = {0};
 
+    boolean isEmpty() {
+        return earliestMs.length == 0 && latestMs.length == 0;
+    }
+
     static AdditionTimes getTimes(Runs runs, Counter counter) {
         long bit = counter.getFilterBit();
         if (((runs.addFilter | runs.trueFilter) & bit) == 0 || (runs instanceof Span span && span.isWithout(counter))) {
             return NONE;
         }
         AdditionTimes[] memo = runs.additionTimes;
-        AdditionTimes times = memo == null ? null : memo[counter.index & memo.length - 1];
+        AdditionTimes times = memo == null ? null : memo[counter.index & (memo.length - 1)];
         if (times != null && times.counterIndex == counter.index) {
             return times;
         } else if ((runs.trueFilter & bit) == 0 && Counts.getMax(Counts.getRange(runs.counts, counter.index)) == 0) {
@@ -43,7 +47,7 @@ record AdditionTimes(int counterIndex, long[] earliestMs, long[] latestMs, long[
             memo = new AdditionTimes[Math.min(MAX_MEMO_SIZE, Integer.highestOneBit(2 * runs.counts.length + 1))];
             runs.additionTimes = memo;
         }
-        memo[counter.index & memo.length - 1] = times;
+        memo[counter.index & (memo.length - 1)] = times;
         return times;
     }
 

@@ -27,7 +27,9 @@ final class Advice {
     Advice(Family family, @Nullable Advice inherited) {
         factorCount = family.injected().length + family.regions().size();
         faultCount = family.countCandidates()
-                + family.regions().stream().mapToLong(region -> region.faults().size).sum();
+                + family.regions().stream()
+                        .mapToLong(region -> region.faults().size)
+                        .sum();
         if (inherited != null && inherited.factorCount == factorCount) {
             subsetHints.putAll(inherited.subsetHints);
             neededParts = inherited.neededParts;
@@ -37,7 +39,7 @@ final class Advice {
 
     /** @param part the index of a region, or -1 for the pools */
     static int getPartBit(int part) {
-        return 1 << part + 1;
+        return 1 << (part + 1);
     }
 
     /** Returns whether the family has shrunk enough since the last search for modules to repay another, and records it. */

@@ -80,9 +80,7 @@ record CounterModule(long passingCounts, List<Child> chain, Rule rule, PathTree 
                 triedCounters.set(counter.index);
                 CounterModule guess = createModule(index, usualCounts, findChain(analysis.listCovered(), counter));
                 CounterModule module =
-                        isUseful(guess, family)
-                                ? proveModule(analysis.evaluator, family, counter)
-                                : null;
+                        isUseful(guess, family) ? proveModule(analysis.evaluator, family, counter) : null;
                 if (isUseful(module, family)) {
                     return module;
                 }

@@ -218,7 +218,7 @@ final class Evaluator {
         }
         for (int region = 0; region < site.regions.length; region++) {
             long faults = site.regions[region].isEmpty() ? 0 : site.regions[region].hashChildren(inputs.attemptNames());
-            hash += faults == 0 ? 0 : Keys.combine(faults, regionCounts[region] * Family.getUnitMask(region));
+            hash += faults == 0 ? 0 : Keys.combine(faults, (long) regionCounts[region] * Family.getUnitMask(region));
         }
         for (int position = 0; position < site.counters.length; position++) {
             if (rule.hasVariable(site.counters[position].variable)) {

@@ -19,7 +19,7 @@ record Family(long[] classes, int[] injected, List<Pool> pools, List<Region> reg
     /** A mask holds a count for each region in this many bits, of which the highest detects an overflow. */
     static final int BITS_PER_REGION = 4;
 
-    static final int MAX_SIZE = (1 << BITS_PER_REGION - 1) - 1;
+    static final int MAX_SIZE = (1 << (BITS_PER_REGION - 1)) - 1;
 
     /** Exactly {@code count} of the shared faults {@code variables}. */
     record Pool(int[] variables, int count) {}
@@ -37,12 +37,12 @@ record Family(long[] classes, int[] injected, List<Pool> pools, List<Region> reg
 
     /** Returns the mask of one fault of a region. */
     static int getUnitMask(int regionIndex) {
-        return 1 << BITS_PER_REGION * regionIndex;
+        return 1 << (BITS_PER_REGION * regionIndex);
     }
 
     /** Returns how many faults of a region {@code mask} counts. */
     static int getCount(int mask, int regionIndex) {
-        return mask >> BITS_PER_REGION * regionIndex & MAX_SIZE;
+        return (mask >> (BITS_PER_REGION * regionIndex)) & MAX_SIZE;
     }
 
     static int countFaults(int mask) {

@@ -92,7 +92,9 @@ final class FamilyDivider {
             List<Family> parts = PoolSplits.splitByBlame(family, blame);
             return parts == null ? PoolSplits.halveLargest(family) : parts;
         }
-        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty() ? findUndecidedSubsets(target.mask != fullMask) : analysis;
+        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty()
+                ? findUndecidedSubsets(target.mask != fullMask)
+                : analysis;
         List<Family> parts = subsets == analysis ? null : divideForSubsets(subsets);
         parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
         if (parts == null) {
@@ -146,11 +148,14 @@ final class FamilyDivider {
         Analysis smallest = analysis;
         int droppedParts = 0;
         for (int part = -1; part < family.regions().size(); part++) {
-            Family smaller = (advice.neededParts & Advice.getPartBit(part)) != 0 ? null : dropPart(smallest.family, part, hasPartialFailure);
+            Family smaller = (advice.neededParts & Advice.getPartBit(part)) != 0
+                    ? null
+                    : dropPart(smallest.family, part, hasPartialFailure);
             if (smaller != null) {
                 int mask = smaller.getFullMask();
                 int parts = droppedParts | Advice.getPartBit(part);
-                Analysis subsets = new Analysis(analysis.evaluator, smaller, each -> each == mask, advice.subsetHints.get(parts));
+                Analysis subsets =
+                        new Analysis(analysis.evaluator, smaller, each -> each == mask, advice.subsetHints.get(parts));
                 if (subsets.mayFailAfterNarrowing()) {
                     smallest = subsets;
                     droppedParts = parts;
@@ -232,7 +237,7 @@ final class FamilyDivider {
                 reduced = reduced.withFaults(region, PathTree.ofFaults(reached.keySet()));
             }
         }
-        return reduced == family ? null : List.of(reduced);
+        return reduced.equals(family) ? null : List.of(reduced);
     }
 
     /** Separates the faults that {@code runs}, which have one mask, reach from the other faults of a region. */

@@ -65,7 +65,8 @@ public final class FamilySearch {
         for (int sharedCount = maxSharedCount; sharedCount >= 0; sharedCount--) {
             List<Family.Region> regions =
                     sharedCount == size ? List.of() : List.of(new Family.Region(index.pathFaults, size - sharedCount));
-            Family root = new Family(index.toClassSet(classes), new int[0], List.of(), regions, 1.0 / (maxSharedCount + 1))
+            Family root = new Family(
+                            index.toClassSet(classes), new int[0], List.of(), regions, 1.0 / (maxSharedCount + 1))
                     .withPools(List.of(new Family.Pool(Bits.listIndexes(index.sharedFaults), sharedCount)));
             roots.add(FamilyCodec.encodeFamily(known.removeCompletions(root, -1)));
         }

@@ -131,7 +131,7 @@ final class PathTree {
     PathTree combine(PathTree other, IntBinaryOperator operator) {
         int table = 0;
         for (int index = 0; index < 16; index++) {
-            table |= (operator.applyAsInt(index >> 2, index & BOTH_BITS) & BOTH_BITS) << 2 * index;
+            table |= (operator.applyAsInt(index >> 2, index & BOTH_BITS) & BOTH_BITS) << (2 * index);
         }
         return combine(other, table);
     }
@@ -144,7 +144,7 @@ final class PathTree {
             for (int value = 0; value <= BOTH_BITS; value++) {
                 int left = varying == this || hash == other.hash ? value : bits;
                 int right = varying == other || hash == other.hash ? value : other.bits;
-                mapping |= apply(table, left, right) << 2 * value;
+                mapping |= apply(table, left, right) << (2 * value);
             }
             if (mapping == 0b11_10_01_00) {
                 return varying;
@@ -174,7 +174,7 @@ final class PathTree {
     }
 
     private static int apply(int table, int left, int right) {
-        return table >>> 2 * (left << 2 | right) & BOTH_BITS;
+        return (table >>> (2 * ((left << 2) | right))) & BOTH_BITS;
     }
 
     /** Returns the faults of a bounded tree, each attempt before those below it. */

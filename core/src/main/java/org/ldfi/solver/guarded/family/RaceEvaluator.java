@@ -127,7 +127,7 @@ final class RaceEvaluator {
                     .addDelays(offsetMs, 0);
             int certainRank = winner.rank;
             for (Started other : started) {
-                if (other != winner) {
+                if (!other.branch.equals(winner.branch)) {
                     certainRank = other.getMaxEndMs() <= fromMs ? Math.max(certainRank, other.rank) : certainRank;
                     long otherOffsetMs = other.branch.offsetMs();
                     long minMs = other.rank >= 0 && kind.minSuccess() == 1 ? fromMs - otherOffsetMs : 0;

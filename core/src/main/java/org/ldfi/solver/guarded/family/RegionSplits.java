@@ -46,7 +46,7 @@ final class RegionSplits {
         }
         List<Runs> below = new ArrayList<>();
         int bits = 0;
-        for (Span attempt : splits.attemptsByName.get(names.get(0))) {
+        for (Span attempt : splits.attemptsByName.getOrDefault(names.get(0), List.of())) {
             bits |= attempt.faultMask == Family.getUnitMask(regionIndex) ? attempt.faultBit : 0;
             if (attempt.operand != null) {
                 below.add(attempt.operand);

@@ -79,7 +79,7 @@ final class TestOrder extends Descent<TestOrder.Outside> {
 
     @Override
     Outside joinContexts(Outside left, Outside right) {
-        return left == right
+        return left.equals(right)
                 ? left
                 : new Outside(
                         takeEarlier(left.earliestMs, right.earliestMs),
@@ -116,7 +116,7 @@ final class TestOrder extends Descent<TestOrder.Outside> {
             return pair.operator == Runs.Operator.UNION ? outside : addConcurrent(outside, pair.right);
         }
         AdditionTimes right = getTimes(pair.right, counter);
-        if (right == AdditionTimes.NONE) {
+        if (right.isEmpty()) {
             return outside;
         }
         return new Outside(
@@ -139,7 +139,7 @@ final class TestOrder extends Descent<TestOrder.Outside> {
 
     private Outside addConcurrent(Outside outside, Runs sibling) {
         AdditionTimes times = getTimes(sibling, counter);
-        return times == AdditionTimes.NONE
+        return times.isEmpty()
                 ? outside
                 : new Outside(
                         mergeTimes(outside.earliestMs, times.earliestMs(), limit),
