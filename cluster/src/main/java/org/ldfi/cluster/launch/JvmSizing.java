@@ -129,6 +129,10 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
                 "-XX:+PerfDisableSharedMem"));
         if (workerHeapMib > MAX_STOP_THE_WORLD_HEAP_MIB) {
             options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxNewSize=" + workerHeapMib / 4 + "m"));
+            if (workerSlots > 1) {
+                // The proxies of real services run in this JVM, and a pause of 60 ms voids every run that it delays.
+                options.add("-XX:MaxGCPauseMillis=30");
+            }
         } else {
             // A collection stops every slot, so it gets as many threads.
             options.add(workerSlots == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
