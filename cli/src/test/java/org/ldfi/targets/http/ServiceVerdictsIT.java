@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.report.store.StopReason;
 
@@ -54,13 +56,14 @@ class ServiceVerdictsIT extends CampaignTestBase {
                 .anyMatch(notice -> notice.contains("requests without faults keep failing"));
     }
 
-    @Test
-    void lateWritesOfTwoServicesAreCheckedTogether() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"late_refund, -le 1", "silent_cache, -ge 1"})
+    void whatTwoServicesDoWithoutACallIsCheckedTogether(String role, String lineCountCondition) throws IOException {
         Path file = writeServices(formatService("front", "fan_out", 1)
-                + formatService("left", "late_refund", 1)
-                + formatService("right", "late_refund", 1)
+                + formatService("left", role, 1)
+                + formatService("right", role, 1)
                 + formatService("store", "leaf", 1)
-                + WRITTEN_AT_MOST_ONCE);
+                + WRITTEN_AT_MOST_ONCE.replace("-le 1", lineCountCondition));
         runLdfi(
                         "run",
                         "--services",

@@ -286,6 +286,13 @@ def serve_late_refund(request: Request) -> int:
     return 200
 
 
+def serve_silent_cache(request: Request) -> int:
+    """Writes a line if it has a value, now or from an earlier request, and answers alike if it has none."""
+    with suppress(OSError):
+        state["item"] = call(STORE_URLS[0] + "/item", request.context)
+    return serve_ledger(request) if "item" in state else 200
+
+
 def serve_write(request: Request) -> int:
     return call(f"{STORE_URLS[0]}/write?id={request.query}", request.context)
 

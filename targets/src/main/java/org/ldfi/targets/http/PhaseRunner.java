@@ -2,10 +2,13 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
@@ -43,6 +46,9 @@ final class PhaseRunner {
 
     /** The latest run that failed on used processes only. Until new ones do the same, each run restarts its instances. */
     private @Nullable PhaseRun unverifiedFailure;
+
+    /** The instances that were new in a first request that failed. Used ones may pass in their place, with the same behaviour. */
+    private final Set<String> failedFirstInstances = new HashSet<>();
 
     /** A run, and the instances that were restarted for it. */
     private record PhaseRun(int phase, Observation run, Set<String> restarted) {}
@@ -207,6 +213,7 @@ final class PhaseRunner {
     void addVerifiedRun(Tally tally, int phase, Set<String> firstInstances)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Set<String> instances = new HashSet<>(firstInstances);
+        instances.addAll(phase == 0 ? failedFirstInstances : Set.of());
         if (unverifiedFailure != null) {
             instances.addAll(findUnknownInstances(unverifiedFailure));
         }
@@ -236,6 +243,11 @@ final class PhaseRunner {
                 knowledge.verifiedFailures.add(experiment);
             }
             PhaseRun result = new PhaseRun(phase, run, restarted);
+            Map<String, UUID> unchecked = findUncheckedCombination(result);
+            if (!unchecked.isEmpty() && restarted.containsAll(unchecked.keySet())) {
+                knowledge.checkedCombinations.add(Set.copyOf(unchecked.values()));
+            }
+            failedFirstInstances.addAll(phase == 0 && run.failure() != null ? restarted : Set.of());
             VoidCause cause = tally.addRun(
                             phase, run, findUnknownInstances(result).isEmpty())
                     .voidCause();
@@ -365,6 +377,7 @@ final class PhaseRunner {
                 || (hasUnknownCallers(run) && instances.contains(run.entry().instance()))) {
             instances.addAll(suspectInstances);
         }
+        instances.addAll(findUncheckedCombination(result).keySet());
         instances.retainAll(suspectInstances);
         // An exit may be the late work of an earlier run, also in a service without state.
         if (failure != null && Results.PROCESS_EXITED.equals(failure.result())) {
@@ -372,6 +385,26 @@ final class PhaseRunner {
         }
         instances.removeAll(result.restarted());
         return instances;
+    }
+
+    /**
+     * A check also sees what a behaviour does not show, such as a write to a file, and it sees all instances at once. So a pass of
+     * a first request needs new processes wherever the faults have changed a behaviour, once for each combination. Returns those
+     * behaviours by instance, or nothing if that has happened.
+     */
+    private Map<String, UUID> findUncheckedCombination(PhaseRun result) {
+        if (bed.file.expectation().command() == null
+                || result.phase() > 0
+                || result.run().failure() != null
+                || suspectInstances.isEmpty()) {
+            return Map.of();
+        }
+        Map<String, UUID> outlines = new HashMap<>(bed.behaviours.digestOutlines(result.run()));
+        outlines.keySet().retainAll(suspectInstances);
+        outlines.values()
+                .removeAll(Set.copyOf(
+                        bed.behaviours.digestOutlines(baseline.getFirstRun()).values()));
+        return knowledge.checkedCombinations.contains(Set.copyOf(outlines.values())) ? Map.of() : outlines;
     }
 
     /** Calls whose parent is unknown count as the entry service's, but any service may have made them. */

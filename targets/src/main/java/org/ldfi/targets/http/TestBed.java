@@ -174,7 +174,11 @@ final class TestBed implements AutoCloseable {
             run.streamCalls()
                     .filter(call -> !knownNames.contains(call.callName()))
                     .forEach(call -> {
-                        occasionalInstances.add(call.instance());
+                        if (occasionalInstances.add(call.instance())
+                                && !baseline.calledServices().contains(call.getService())) {
+                            invalidations.invalidateAnswers(
+                                    "only some later requests call " + call.instance() + ", which now gets faults too");
+                        }
                         notices.add(RunNotes.UNTESTED_PREFIX + call.callName()
                                 + " (only some later requests make that call, so it got no faults of its own)");
                     });
