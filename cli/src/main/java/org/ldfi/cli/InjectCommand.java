@@ -8,6 +8,7 @@ import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.NearestName;
@@ -55,7 +56,7 @@ final class InjectCommand extends Subcommand {
             CheckedEvidence checked = EvidenceChecker.checkEvidence(experiment, evidence);
             TraceNode root = checked.getCompleteRoot();
             if (root != null) {
-                reportUnreachedFaults(InjectionPoints.collectPoints(root, fault -> true));
+                reportUnreachedFaults(InjectionPoints.collectPoints(root, fault -> true), evidence.notes() != null);
             }
             getErr().println("Outcome: " + describeJudgement(checked.judgement()));
             return ExitCode.OK;
@@ -67,9 +68,11 @@ final class InjectCommand extends Subcommand {
                 + (judgement.reason().isEmpty() ? "" : " (" + Formats.sanitizeText(judgement.reason()) + ")");
     }
 
-    private void reportUnreachedFaults(Set<Fault> points) {
+    private void reportUnreachedFaults(Set<Fault> points, boolean hidesRefusals) {
         for (Fault fault : faults) {
-            if (!points.contains(fault)) {
+            // No proxy sees a refused connection.
+            boolean isHidden = hidesRefusals && (fault.kind() == FaultKind.CRASH || fault.kind() == FaultKind.OUTAGE);
+            if (!points.contains(fault) && !isHidden) {
                 List<String> ids = points.stream()
                         .filter(point -> point.kind() == fault.kind())
                         .map(Fault::getId)

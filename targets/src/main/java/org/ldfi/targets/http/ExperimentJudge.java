@@ -173,9 +173,8 @@ final class ExperimentJudge {
                 });
         Decision decision = Objects.requireNonNull(tally.getDecision());
         Fault unfiredFault = tally.findUnfiredFault();
-        if (decision.flakiness() == null) {
-            bed.interference.addAnswer(knowledge, experiment, decision.sample());
-        } else if (unfiredFault != null && decision.sample().voidCause() == VoidCause.UNFIRED_FAULT) {
+        bed.interference.addAnswer(knowledge, experiment, decision);
+        if (unfiredFault != null && decision.sample().voidCause() == VoidCause.UNFIRED_FAULT) {
             checkHiddenState(unfiredFault, decision.sample().run(), baseline);
         }
         return tally;

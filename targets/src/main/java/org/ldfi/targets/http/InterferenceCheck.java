@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.TargetException;
@@ -25,8 +27,9 @@ final class InterferenceCheck {
     private final TestBed bed;
     private final Map<List<Object>, Answer> answersByKind = new LinkedHashMap<>();
     private int knowledgeVersion;
+    private @Nullable Answer firstFlakyAnswer;
 
-    private record Answer(Experiment experiment, int phase, boolean hasFailed) {}
+    private record Answer(Experiment experiment, int phase, boolean hasFailed, boolean isFlaky) {}
 
     InterferenceCheck(TestBed bed) {
         this.bed = bed;
@@ -36,10 +39,17 @@ final class InterferenceCheck {
      * Keeps the first failure with each reason and faulted services, and the first pass of each kind of fault in each service. A
      * request without a response is left out, since its repeat would cost the whole timeout.
      */
-    synchronized void addAnswer(Knowledge knowledge, Experiment experiment, Sample sample) {
+    synchronized void addAnswer(Knowledge knowledge, Experiment experiment, Decision decision) {
         if (knowledge.version > knowledgeVersion) {
             knowledgeVersion = knowledge.version;
             answersByKind.clear();
+            firstFlakyAnswer = null;
+        }
+        Sample sample = decision.sample();
+        if (decision.flakiness() != null) {
+            firstFlakyAnswer =
+                    firstFlakyAnswer == null ? new Answer(experiment, sample.phase(), true, true) : firstFlakyAnswer;
+            return;
         }
         List<Fault> faults = experiment.faults().faults();
         Failure failure = sample.run().failure();
@@ -51,7 +61,7 @@ final class InterferenceCheck {
                     List.of(
                             failure == null ? faults.get(0).kind() : failure,
                             faults.stream().map(Fault::getRealService).collect(Collectors.toSet())),
-                    new Answer(experiment, sample.phase(), sample.hasFailed()));
+                    new Answer(experiment, sample.phase(), sample.hasFailed(), false));
         }
     }
 
@@ -78,8 +88,12 @@ final class InterferenceCheck {
         }
     }
 
+    /** Other copies explain a flaky set only if requests without faults have failed too. Otherwise its failure may just be rare. */
     private synchronized List<Answer> listAnswers() {
-        return List.copyOf(answersByKind.values());
+        return Stream.concat(
+                        Stream.ofNullable(bed.hasBrokenRequest ? firstFlakyAnswer : null),
+                        answersByKind.values().stream())
+                .toList();
     }
 
     /** One run with the same outcome suffices. Otherwise the experiment is decided anew. */
@@ -94,9 +108,9 @@ final class InterferenceCheck {
             return true;
         }
         Decision decision = runner.runUntilDecided(tally);
-        if (decision.flakiness() != null) {
+        if (decision.flakiness() != null && !answer.isFlaky()) {
             bed.invalidateByFailure(answer.experiment(), knowledge);
-        } else if (decision.isPass() == answer.hasFailed()) {
+        } else if (decision.flakiness() == null && decision.isPass() == answer.hasFailed()) {
             bed.recordInterference();
         }
         return false;

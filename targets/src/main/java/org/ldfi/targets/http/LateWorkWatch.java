@@ -153,16 +153,33 @@ final class LateWorkWatch {
                                 && registry.hasTcpFault(source.experiment().faults()));
     }
 
-    private Collection<List<Source>> splitSources(List<Source> sources) {
+    private List<List<Source>> splitSources(List<Source> sources) {
         boolean canShare = bed.file.expectation().command() == null || bed.file.keepsStatePerRun();
-        int sharedCount =
-                Math.max(1, Math.min(bed.pool.countUsableCopies() / 2, MIN_GROUP_COUNT + sources.size() / GROUP_SIZE));
-        int groupCount = canShare ? sharedCount : sources.size();
-        return IntStream.range(0, sources.size())
+        Map<Boolean, List<Source>> sourcesBySharing =
+                sources.stream().collect(Collectors.partitioningBy(source -> canShare && !getsNewSystem(source)));
+        List<Source> sharing = sourcesBySharing.getOrDefault(true, List.of());
+        int groupCount =
+                Math.max(1, Math.min(bed.pool.countUsableCopies() / 2, MIN_GROUP_COUNT + sharing.size() / GROUP_SIZE));
+        Collection<List<Source>> groups = IntStream.range(0, sharing.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
-                        index -> index % groupCount, Collectors.mapping(sources::get, Collectors.toList())))
+                        index -> index % groupCount, Collectors.mapping(sharing::get, Collectors.toList())))
                 .values();
+        return Stream.concat(
+                        groups.stream(),
+                        sourcesBySharing.getOrDefault(false, List.of()).stream().map(List::of))
+                .toList();
+    }
+
+    /** On a single copy that would cost a window for each behaviour, so the verdict says that it was left out. */
+    private boolean getsNewSystem(Source source) {
+        boolean isNeeded = source.needsNewSystem() && !bed.file.isStateless();
+        if (isNeeded && !bed.pool.hasSpareCopies(1)) {
+            bed.notices.add(
+                    "late work: with one copy of the services, expect.command was repeated mostly after later requests, and not after first ones");
+            return false;
+        }
+        return isNeeded;
     }
 
     /** Runs the first of {@code group} on a new system, and the others after it. Those that need a restart become another group. */

@@ -39,6 +39,13 @@ final class Remarks {
                 file,
                 service -> !service.isStateless() && !file.canRestart(service),
                 "never restarted, for lack of a 'start' command, so only state that showed in requests without faults was ruled out: ");
+        remarks.add(
+                createRemark(
+                        "not covered: calls that bypass the proxies"
+                                + (file.isStateless()
+                                        ? ""
+                                        : ", and behaviour that begins only after many requests or much time,"
+                                                + " as with a retry budget. Fault sets ran within a few requests of a start; warm_up_requests moves them later")));
         if (!outsideResources.isEmpty()) {
             remarks.add(createRemark("outside the services file, so given no faults and not cleared by restarts: "
                     + outsideResources.stream().limit(MAX_LISTED_SERVICE_COUNT).collect(Collectors.joining(", "))));

@@ -21,6 +21,7 @@ final class WatchTable {
     private final Duration window;
     private final Map<UUID, Watch> watchesByOutline = new HashMap<>();
     private final Set<UUID> requiredOutlines = new HashSet<>();
+    private final Set<UUID> requiredFirstOutlines = new HashSet<>();
     private final Set<Set<UUID>> requiredCombinations = new HashSet<>();
     private final Map<Source, Set<UUID>> outlinesBySource = new LinkedHashMap<>();
 
@@ -28,9 +29,10 @@ final class WatchTable {
      * The run that first showed some behaviours.
      *
      * @param isPass false if it has a failure that late work could undo
-     * @param isCombination whether only the combination of its behaviours is new
+     * @param isCombination whether only the combination of its behaviours is new, or that it is a first request
+     * @param needsNewSystem whether no earlier first request had its behaviours. A new process may leave other late work than a used one
      */
-    record Source(Experiment experiment, int phase, boolean isPass, boolean isCombination) {
+    record Source(Experiment experiment, int phase, boolean isPass, boolean isCombination, boolean needsNewSystem) {
         /** Returns the phase, or the last one of a newer {@code baseline} that has fewer. */
         int getPhase(Baseline baseline) {
             return Math.min(phase, baseline.predecessors().size());
@@ -60,12 +62,15 @@ final class WatchTable {
      */
     synchronized boolean requireWatches(
             Experiment experiment, Sample sample, Collection<UUID> outlines, boolean watchesCombinations) {
-        boolean isNewCombination = watchesCombinations && requiredCombinations.add(Set.copyOf(outlines));
+        boolean needsNewSystem = watchesCombinations && sample.phase() == 0 && requiredFirstOutlines.addAll(outlines);
+        boolean isNewCombination =
+                needsNewSystem || (watchesCombinations && requiredCombinations.add(Set.copyOf(outlines)));
         List<UUID> newOutlines = outlines.stream().filter(requiredOutlines::add).toList();
         if (newOutlines.isEmpty() && !isNewCombination) {
             return false;
         }
-        Source source = new Source(experiment, sample.phase(), !sample.hasFailed(), newOutlines.isEmpty());
+        Source source =
+                new Source(experiment, sample.phase(), !sample.hasFailed(), newOutlines.isEmpty(), needsNewSystem);
         outlinesBySource
                 .computeIfAbsent(source, key -> new HashSet<>())
                 .addAll(isNewCombination ? outlines : newOutlines);
@@ -74,6 +79,7 @@ final class WatchTable {
 
     synchronized void clearRequirements() {
         requiredOutlines.clear();
+        requiredFirstOutlines.clear();
         requiredCombinations.clear();
         outlinesBySource.clear();
     }
