@@ -187,7 +187,9 @@ final class JobBatch {
         if (candidateCount > 0 && getKind() == JobKind.PROVE) {
             cancelJobs();
         } else if (candidateCount == 0 || template.getEnumerates()) {
-            if (tree.isComplete()) {
+            if (answer.getAbandonsFamilies()) {
+                abandonFamilies(tree);
+            } else if (tree.isComplete()) {
                 finishSearch(tree);
             } else if (trees.size() == 1 && tree.isSearchingFamilies() && !template.getListsSets()) {
                 startRivalsIfDue(tree);
@@ -248,6 +250,17 @@ final class JobBatch {
                 // The first job of the bounds can take many seconds.
                 startEnumeration();
             }
+        }
+    }
+
+    private void abandonFamilies(JobTree families) {
+        families.cancelJobs();
+        trees.remove(families);
+        if (trees.isEmpty()) {
+            trees.add(new JobTree(
+                    context,
+                    families.template.toBuilder().setKnowsSmallerSets(false).build(),
+                    1));
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.guarded.family.FamilySearch;
 import org.ldfi.solver.guarded.family.GraphIndex;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
@@ -45,6 +46,8 @@ final class JobSolver {
             } else {
                 domains.forEach(domain -> solveDomain(workspaces.createWorkspace(domain), domains.size()));
             }
+        } catch (FamilySearch.TooLargeException exception) {
+            answer.message.setAbandonsFamilies(true);
         } catch (ContractViolationException exception) {
             answer.message.setContractViolation(String.valueOf(exception.getMessage()));
         }

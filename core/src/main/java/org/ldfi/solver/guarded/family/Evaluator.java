@@ -40,6 +40,9 @@ final class Evaluator {
     /** Past this many combinations in one join, dividing the family costs less than evaluating it. */
     private static final int MAX_COMBINATIONS = 4000;
 
+    /** The joins of one evaluation may take a few seconds and about a gigabyte. */
+    private static final long MAX_JOINED_SIZE = 4_000_000;
+
     final GraphIndex index;
     final WorkMeter meter;
     final RunCache cache;
@@ -59,6 +62,10 @@ final class Evaluator {
 
     private int[] regionCounts = {};
     private boolean hasCandidates;
+
+    /** The entries of the joins of the current evaluation, weighted by the lengths of their vectors. */
+    private long joinedSize;
+
     private int overflowBias;
 
     /** The mask of the regions with one fault, which no run can pass by. */
@@ -132,6 +139,7 @@ final class Evaluator {
      */
     RunTable evaluateFamily(Family family, Int2ObjectMap<PathTree> testResults) {
         cache.startEvaluation();
+        joinedSize = 0;
         Arrays.fill(onVariables, 0);
         Arrays.fill(openVariables, 0);
         for (Family.Pool pool : family.pools()) {
@@ -388,7 +396,10 @@ final class Evaluator {
     /** Counts the work of a join's table. */
     void checkWidth(RunTable table) {
         meter.addWork(table.size);
-        if (table.size > MAX_COMBINATIONS && hasCandidates) {
+        joinedSize += table.size == 0 ? 0 : table.size * (1L + table.runs[0].counts.length / RunCache.COUNTS_PER_NODE);
+        boolean isTooLong = joinedSize > MAX_JOINED_SIZE && table.size > 0;
+        // A listing of hypotheses has no other method to fall back on.
+        if (hasCandidates ? isTooLong || table.size > MAX_COMBINATIONS : isTooLong && witnessed == null) {
             throw new TooWideException(table);
         }
     }

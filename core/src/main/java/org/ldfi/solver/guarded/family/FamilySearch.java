@@ -41,6 +41,15 @@ public final class FamilySearch {
         void deriveSet(FaultSet faults, BitSet classes);
     }
 
+    /** One evaluation is too large, and no division would help. Another method must list the sets. */
+    public static final class TooLargeException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        TooLargeException() {
+            super("the evaluation of a family without candidates exceeds its work limit", null, false, false);
+        }
+    }
+
     /** @param hint from the family that this one is a part of */
     record Task(Family family, Analysis.@Nullable Hint hint) {}
 
@@ -104,6 +113,9 @@ public final class FamilySearch {
             parts = new FamilyDivider(analysis, known, listener).divideFamily();
             hint = analysis.getHint();
         } catch (Evaluator.TooWideException exception) {
+            if (family.pools().isEmpty()) {
+                throw new TooLargeException();
+            }
             Blame blame =
                     new Blame(meter, family.classes()).addRuns(exception.runs, Blame.Preference.FEWEST_ASSUMPTIONS);
             parts = PoolSplits.splitByBlame(family, blame);

@@ -16,7 +16,7 @@ final class RunCache {
     private static final int RECENT_WORK = 20_000;
 
     /** The elements of a vector of counts that take as much memory as a node. */
-    private static final int COUNTS_PER_NODE = 20;
+    static final int COUNTS_PER_NODE = 20;
 
     private final WorkMeter meter;
     private final Generations recent = new Generations();
