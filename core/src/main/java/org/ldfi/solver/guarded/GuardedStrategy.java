@@ -270,7 +270,7 @@ public final class GuardedStrategy implements Strategy {
 
     private void askForRuns(Question question) {
         state = state.moveTo(RoundState.GATHERING);
-        runs.setMaxCount(planner.startWave(runs.getAwaitedCount(), auditedSize < options.maxFaults()));
+        runs.setMaxCount(planner.startWave(runs.getAwaitedCount()));
         askQuestion(question, false);
     }
 

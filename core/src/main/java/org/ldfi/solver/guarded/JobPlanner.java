@@ -97,9 +97,6 @@ final class JobPlanner {
 
     private int lastDeferredCount;
 
-    /** The part of the wave that packs take only if witnesses in the campaign's scope need it. */
-    private int reservedCount;
-
     JobPlanner(SearchOptions options, StrategyContext context, LineageStore store) {
         this.options = options;
         this.context = context;
@@ -224,16 +221,12 @@ final class JobPlanner {
      * Returns the most runs of the round, of which {@code awaitedCount} are open. If one wave of the workers is enough for a
      * round of packs, a second wave is better spent on the next round.
      */
-    int startWave(int awaitedCount, boolean isAuditPending) {
+    int startWave(int awaitedCount) {
         int share = context.getWorkerShare();
         int otherCount = Math.min(context.countOpenRuns() - awaitedCount, (int) (MAX_DISPLACED_SHARE * share));
         waveSize = shouldPack() && isRoundExpensive() && share >= PACKS_PER_ROUND
                 ? (int) (WAVE_SHARE * share) - otherCount
                 : Integer.MAX_VALUE;
-        boolean expectsAudit =
-                isAuditPending && lastRequiredCount > 0 && lastRequiredCount < (long) WITNESSES_PER_WORKER * share;
-        reservedCount = Math.min(lastDeferredCount + (expectsAudit ? options.auditCount() * 6 / 5 : 0), (int)
-                (MAX_DISPLACED_SHARE * waveSize));
         return waveSize;
     }
 
@@ -267,10 +260,11 @@ final class JobPlanner {
             partCount = question.size() <= 1 ? 1 : partCount;
             limitSearches(template.setKind(JobKind.PROVE));
         } else if (question instanceof Question.Listing listing) {
+            // Single faults are few enough to derive, and behind breakers their families take 30 times as long.
             template.setKind(JobKind.GATHER)
                     .setEnumerates(true)
                     .setListsSets(true)
-                    .setKnowsSmallerSets(listing.isNextSize() && listing.size() > 0 && listing.previous() == null);
+                    .setKnowsSmallerSets(listing.isNextSize() && listing.size() > 1 && listing.previous() == null);
             if (shouldPack()) {
                 template.setPacking(Packing.getDefaultInstance());
             }
@@ -325,7 +319,7 @@ final class JobPlanner {
     private Packing.Builder planPacking(int partCount, ListedWitnesses witnesses) {
         boolean fillsOneWave = waveSize < Integer.MAX_VALUE;
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
-        int spreadCount = savesRounds ? waveSize - reservedCount : PACKS_PER_ROUND;
+        int spreadCount = savesRounds ? waveSize - Math.min(lastDeferredCount, waveSize / 2) : PACKS_PER_ROUND;
         return witnesses
                 .createPacking()
                 .setPackCount(spreadCount / partCount)
