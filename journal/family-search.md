@@ -32,20 +32,23 @@ Single runs of one root of the search (a size and a number of crashes), on 8-cor
 | --- | --- | --- |
 | Halve the pool of crashes in every position, and do not take out one blamed crash at a time | istio-layered, one request, two crashes: 1.4% decided in 12 CPU s | 3,053 families, 27 CPU s |
 | Narrow tests only on the runs that reach all faults, and always inject a region's only fault | first-night-saga, one request, two drops: 5,768 sets left to the `Deriver`, unfinished | none left; 70,975 families |
-| Modules for final counters, with the division of subsets first (not measured apart) | the same root: 70,975 families | 1,490 |
-| Divide only the faults of undecided subsets | first-night-dubbo, two crashes and a drop: 142,795 families | 70,116 |
-| Count the nodes that the cache keeps reachable, and not its entries | 2 to 3 million live nodes for each thread | at most the limit, by construction |
+| Modules for final counters, with the division of subsets first (not measured apart) | the same root: 70,975 families | 1,022 |
+| Divide only the faults of undecided subsets | first-night-saga, one request, three drops: 314,595 families, 60 CPU s | 82,365 families, 27 CPU s |
+| Count the nodes that the cache keeps reachable, and not its entries | grpc-scatter on 8 threads: 3.8 GB live after a full collection | 1.8 GB |
 
 ## What failed, and wrong guesses
 
 - **That the families would replace the other methods.** With few classes and many open breakers they lose: size 2 of realistic seed 6 took 560 CPU s, against
-  15 with the perturbation analysis, and playback.yaml was unfinished after 25 s on 8 cores. So the two older methods race as one side, and the side that won the
+  52 once the perturbation analysis raced again, and playback.yaml was unfinished after 25 s on 8 cores, against 11 s. So the two older methods race as one side, and the side that won the
   last size gets eight times the time.
 - **That request classes would be nearly free.** They are where results differ by class. Where a sum of delays is near a timeout, or a breaker opens near a
   required call, the ranges hide the answer, and the classes are divided for each set. Pools must also be smaller, because an evaluation adds up the optional calls of all classes.
 - **That an undecided part would be divided once.** It was divided again beside every piece of every other undecided part, which is cubic at size 3. The modules
   remove that for final counters. It remains for breakers.
 - **That a cache of entries is bounded.** An entry keeps its whole expression alive, including subtrees that were evicted and built again.
+- Blaming the passing runs of the whole family, and not those of its undecided subsets, divided faults that did not matter: grpc-scatter's root with a crash and a drop
+  took 170 million units of work, against 12.
+- One evaluation of an 80-wide join with 80 open counters took gigabytes, before any rival had started. Past a limit the batch now abandons the families.
 - Separating a few slow faults from a large region peeled it in 357 steps on grpc-scatter. A division by delays must now be roughly balanced.
 - A linked list of memos on each node, one for each counter, took 39% of the time on istio-layered.
 - Starting a part from its parent's test results after a pool was halved, and not from all tests false, made no difference.
@@ -55,4 +58,5 @@ Single runs of one root of the search (a size and a number of crashes), on 8-cor
 - Breakers on every call, with many classes. Most open counters cannot change the verdict, yet each is evaluated with both results and narrowed.
 - Idempotent writes that tie in the same millisecond. The failing sets then really differ from class to class, and from fault to fault.
 - Garbage collection takes 20 to 50% of the time when families are large. A node takes 80 or 136 bytes; flat arrays were not tried.
+- The decided share never falls, but it is no forecast: each division halves a share, so it passes 99% long before the end.
 - The minimal sets of the smaller sizes are held one by one on each worker. Only the largest size is factored throughout.
