@@ -63,8 +63,8 @@ public final class ShowCommand extends Subcommand {
 
     private List<Problem> readProblems(CampaignDirectory directory) {
         return ProblemFile.read(directory)
-                .orElseThrow(() -> new InputException(path + ": the reports have no problems yet; '"
-                        + Formats.formatShortCommand("report", path) + "' writes them"))
+                .orElseThrow(() -> new InputException(path + ": its findings are not yet grouped into problems; '"
+                        + Formats.formatShortCommand("report", path) + "' does that"))
                 .problems();
     }
 
