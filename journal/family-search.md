@@ -53,6 +53,11 @@ Single runs of one root of the search (a size and a number of crashes), on 8-cor
 - A linked list of memos on each node, one for each counter, took 39% of the time on istio-layered.
 - Starting a part from its parent's test results after a pool was halved, and not from all tests false, made no difference.
 
+## A wrong answer on the way
+
+With exactly 64 or 128 classes, a union of class sets became the constant for all classes, which has no words, and a family that took it reported its sets for
+no class. About one in a thousand cases with many classes showed it, before any release. The first 300 had agreed.
+
 ## What is still slow
 
 - Breakers on every call, with many classes. Most open counters cannot change the verdict, yet each is evaluated with both results and narrowed.

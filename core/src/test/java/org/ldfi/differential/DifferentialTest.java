@@ -47,6 +47,14 @@ class DifferentialTest {
     }
 
     @Test
+    void searchEqualsTheOracleWhenTheClassesFillWholeWords() {
+        for (long seed : new long[] {110_381, 119_167, 124_791}) {
+            DifferentialCase generated = DifferentialCase.generateManyClassCase(seed);
+            generated.checkAndDescribe(each -> each.checkCase(JobLimits.pickLimits(seed, each.options())));
+        }
+    }
+
+    @Test
     void searchEqualsTheOracleWithManyFailingSets() {
         checkTransparentCases(DifferentialCase::generateManySetCase);
     }

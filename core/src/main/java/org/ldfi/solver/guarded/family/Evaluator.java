@@ -379,6 +379,10 @@ final class Evaluator {
         if (left == null) {
             return right;
         }
+        if (left.size > 1 && right.size > 1) {
+            checkSize(
+                    left, (long) left.size * right.size * (1 + left.runs[0].counts.length / RunCache.COUNTS_PER_NODE));
+        }
         RunTable joined = new RunTable(Math.max(left.size, right.size));
         for (int second = 0; second < right.size; second++) {
             long term = right.labels[second];
@@ -397,9 +401,15 @@ final class Evaluator {
     void checkWidth(RunTable table) {
         meter.addWork(table.size);
         joinedSize += table.size == 0 ? 0 : table.size * (1L + table.runs[0].counts.length / RunCache.COUNTS_PER_NODE);
-        boolean isTooLong = joinedSize > MAX_JOINED_SIZE && table.size > 0;
+        if (hasCandidates && table.size > MAX_COMBINATIONS) {
+            throw new TooWideException(table);
+        }
+        checkSize(table, joinedSize);
+    }
+
+    private void checkSize(RunTable table, long size) {
         // A listing of hypotheses has no other method to fall back on.
-        if (hasCandidates ? isTooLong || table.size > MAX_COMBINATIONS : isTooLong && witnessed == null) {
+        if (size > MAX_JOINED_SIZE && table.size > 0 && (hasCandidates || witnessed == null)) {
             throw new TooWideException(table);
         }
     }

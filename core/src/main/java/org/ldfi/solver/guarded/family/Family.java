@@ -111,7 +111,7 @@ record Family(long[] classes, int[] injected, List<Pool> pools, List<Region> reg
     }
 
     Family withClasses(long[] newClasses) {
-        return new Family(newClasses, injected, pools, regions, share);
+        return new Family(ClassSets.intersect(classes, newClasses), injected, pools, regions, share);
     }
 
     /** Returns the family with other pools. A pool whose faults are all needed is injected. */

@@ -32,6 +32,8 @@ final class FaultCollector extends Descent<FaultCollector.Selection> {
         FaultCollector collector = new FaultCollector(meter, regionIndex);
         roots.forEach(root -> collector.selectRuns(root, AttemptPath.ROOT, 0, Derivation.NEVER_MS, counts, classes));
         collector.runVisits();
+        // A union that fills every word is the constant for all classes, which no family may hold.
+        collector.classesByFault.replaceAll((fault, reached) -> ClassSets.intersect(classes, reached));
         return collector.classesByFault;
     }
 
