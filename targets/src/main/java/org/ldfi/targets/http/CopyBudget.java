@@ -28,8 +28,8 @@ final class CopyBudget {
         // Each proxy has a listener, and the rest are mostly connections.
         long connectionCount =
                 Math.max(instanceCount, system.getOpenFileDescriptorCount() - initialDescriptorCount - instanceCount);
-        // Concurrent runs share their pools, and need them at different times.
-        double descriptorCount = instanceCount + connectionCount * CONNECTION_GROWTH * Math.sqrt(file.concurrency());
+        // Concurrent runs share their pools, but those that start together need them at the same time.
+        double descriptorCount = instanceCount + connectionCount * CONNECTION_GROWTH * (1 + file.concurrency()) / 2;
         double count =
                 (MAX_DESCRIPTOR_SHARE * system.getMaxFileDescriptorCount() - initialDescriptorCount) / descriptorCount;
         count = Math.min(

@@ -24,7 +24,7 @@ public final class ServicesFileWriter {
     private static final int COPY_COUNT = 8;
 
     /** A run mostly waits for ticks, and the served mesh keeps the counters of each run apart. More would saturate its one thread. */
-    private static final int CONCURRENCY = 12;
+    private static final int CONCURRENCY = 4;
 
     private static final long MAX_TIME_MS = Duration.ofHours(1).toMillis();
     private static final long MIN_REQUEST_TIMEOUT_MS = 30_000;
