@@ -23,7 +23,7 @@ public final class ServicesFileWriter {
     /** A file with a {@code start} command gets one copy by default. These copies share nothing. */
     private static final int COPY_COUNT = 8;
 
-    /** A run mostly waits for ticks, and the served mesh keeps the counters of each run apart. More would saturate its one thread. */
+    /** A run mostly waits for ticks, and the served mesh keeps the counters of each run apart. More would need too many connections. */
     private static final int CONCURRENCY = 4;
 
     private static final long MAX_TIME_MS = Duration.ofHours(1).toMillis();

@@ -41,7 +41,7 @@ final class SlowestCalls {
             String childName,
             int mask,
             boolean isTied) {
-        Delay inSpan(Span span, String name) {
+        Delay enterSpan(Span span, String name) {
             return new Delay(callName, mayBeAbsent, span.minMs, span.maxMs, name, mask, isTied);
         }
     }
@@ -84,7 +84,7 @@ final class SlowestCalls {
             return new Delay(name, false, span.minMs, span.maxMs, rpc.spec.name(), mask, inner.isTied);
         }
         Delay inner = span.operand == null ? NONE : findDelay(span.operand);
-        return span.child == null || inner.callName == null ? inner : inner.inSpan(span, span.child.spec.name());
+        return span.child == null || inner.callName == null ? inner : inner.enterSpan(span, span.child.spec.name());
     }
 
     private Delay findInPair(Pair pair) {
