@@ -278,7 +278,7 @@ final class JobBatch {
     }
 
     /** Returns the work of a search, scaled so that the one with the least is the next to get a worker. */
-    private long weighWork(JobTree tree) {
+    private long computeWeightedWork(JobTree tree) {
         long work = tree.estimateAssignedWork();
         if (!tree.isSearchingFamilies()) {
             return work;
@@ -312,7 +312,7 @@ final class JobBatch {
         long workLimit = template.getWorkLimit() + workCount / (WORK_LIMIT_DIVISOR * workerCount);
         while (searchesSubproblems && countOpenJobs() < maxOpenCount) {
             List<JobTree> ranked = trees.stream()
-                    .sorted(Comparator.comparingLong(this::weighWork))
+                    .sorted(Comparator.comparingLong(this::computeWeightedWork))
                     .toList();
             // The search that is ahead gets only idle workers. Its jobs may be far longer than those of the other.
             JobTree next = ranked.stream()
