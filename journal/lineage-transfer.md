@@ -44,6 +44,11 @@ Resuming a campaign replayed its whole history in one entry. Now the leader firs
 search is only a cache, so no snapshot holds it. A leader also no longer steps down for an entry that its followers are still applying too: in 0.2.0 its
 successor met the same entry and stepped down in turn.
 
+With that rule in place, a mesh with 8.9 million minimal sets still stopped all three coordinators twice for 30 s, though with no election. An enumeration
+reported its answers whenever their number had doubled, so one entry merged 2,000 diagrams. Now at most 32 wait once a batch has 100,000 sets, and they are united
+before they meet the large diagram. On 64 workers the campaign fell from 170 to 111 s, and only its last entry, which writes the export, takes over a second: 5 s.
+The price is 536 more experiments, 1,926 in all, because a set that is confirmed early may be displaced by a smaller one.
+
 ## Wrong guesses
 
 - The graph seemed to be the bulk. The scripts and the definition were three quarters of it.
