@@ -89,16 +89,17 @@ public final class Finder {
         return steps != null;
     }
 
-    /** Starts a trial for each worker that the finder does not yet occupy. */
+    /** Starts a trial for each worker that the finder does not yet occupy, or until one only repeats earlier runs. */
     public void startTrials() {
-        int trialCount = shapes.isEmpty() ? 0 : context.getWorkerShare() - waitingSteps.size();
-        for (int index = 0; index < trialCount; index++) {
+        int formerCount = -1;
+        while (!shapes.isEmpty() && waitingSteps.size() > formerCount && waitingSteps.size() < context.getWorkerShare()) {
+            formerCount = waitingSteps.size();
             RequestShape shape = shapes.get(random.nextInt(shapes.size()));
             Experiment faultFreeRun = shape.faultFreeRuns()
                     .get(random.nextInt(shape.faultFreeRuns().size()));
             readySteps.add(new Step(faultFreeRun, planner.startTrial(shape.points()), FIRST_TRIAL_ROUND));
+            requestReadyRuns();
         }
-        requestReadyRuns();
     }
 
     public boolean hasOpenRun() {
