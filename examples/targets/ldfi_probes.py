@@ -112,9 +112,10 @@ def trace_run(handlers: dict[str, Handler], message: dict[str, Any], version: st
 
 
 def serve_handlers(handlers: dict[str, Handler], version: str, offers_probes: bool) -> None:
-    """Answers experiments and probes until the input ends. `handlers` has one entry for each `input`, and for CLIENT."""
+    """Answers experiments and probes until the input ends. `handlers` has an entry for each `input` and for CLIENT."""
     for line in sys.stdin:
         message = json.loads(line)
+        answer: dict[str, Any]
         if "sessions" in message:
             # A structured target gets one invocation in each session.
             answer = {"traces": [trace_run(handlers, session[0], version) for session in message["sessions"]]}

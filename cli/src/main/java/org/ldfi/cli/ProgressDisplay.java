@@ -13,11 +13,14 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.model.RunNotes;
 import org.ldfi.report.text.Formats;
+import org.ldfi.report.text.ResultText;
+import org.ldfi.solver.Finding;
 import org.ldfi.solver.SearchOptions;
 
 /** Shows a running campaign: one line that is redrawn on a terminal, and occasional plain lines elsewhere. */
@@ -35,8 +38,13 @@ final class ProgressDisplay implements AutoCloseable {
     private static final long MIN_BURST_COUNT = 3;
     private static final long MIN_SHOWN_TIME_LEFT_MS = 1_000;
     private static final double RANGE_FACTOR = 2;
+    /** A campaign that ends sooner shows its findings in the summary alone. */
+    private static final long FIRST_FINDING_LINE_MS = 30_000;
+    /** A system that was never hardened has hundreds of findings, which the summary groups into problems. */
+    private static final int MAX_FINDING_LINE_COUNT = 20;
 
     private final PrintWriter err;
+    private final Set<String> shownFindingIds = new HashSet<>();
     private final boolean isTerminal;
     private final Deque<CampaignSummary> recentSummaries = new ArrayDeque<>();
     private Set<String> shownMessages = Set.of();
@@ -63,6 +71,14 @@ final class ProgressDisplay implements AutoCloseable {
         List<String> messages = listMessages(status);
         messages.stream().filter(message -> !shownMessages.contains(message)).forEach(this::printMessage);
         shownMessages = new HashSet<>(messages);
+
+        if (summary.getElapsedMs() >= FIRST_FINDING_LINE_MS && shownFindingIds.size() < MAX_FINDING_LINE_COUNT) {
+            for (Finding finding : CampaignClient.decodeFindings(status)) {
+                if (shownFindingIds.size() < MAX_FINDING_LINE_COUNT && shownFindingIds.add(finding.id())) {
+                    printMessage("Found " + describeFinding(finding));
+                }
+            }
+        }
 
         String line = formatLine(summary, recentSummaries.getFirst());
         if (isTerminal) {
@@ -99,6 +115,12 @@ final class ProgressDisplay implements AutoCloseable {
             messages.add("Stalled: " + describeBlocker(status.getStall()));
         }
         return messages;
+    }
+
+    static String describeFinding(Finding finding) {
+        return finding.id() + "  "
+                + ResultText.describeReason(finding.judgement().reason()) + ": "
+                + finding.experiment().faults();
     }
 
     static String describeBlocker(Blocker blocker) {

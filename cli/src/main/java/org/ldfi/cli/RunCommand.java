@@ -98,7 +98,12 @@ final class RunCommand extends Subcommand {
                 // The reports then take a slow target's traces from the campaign, and run nothing again.
                 TargetProvider.Factory targets =
                         spec.runsCommands() ? reportOptions.attachFactory(factory)::get : factory::openTarget;
-                InterruptNotice notice = new InterruptNotice(describeResumption(writer), getErr());
+                InterruptNotice notice = new InterruptNotice(
+                        describeResumption(writer)
+                                + (spec instanceof TargetSpec.HttpServices
+                                        ? "\nServices resume only if their file has a build_id; otherwise the search starts again."
+                                        : ""),
+                        getErr());
                 try (notice) {
                     return provisional.repeatSearch(stateDirectory, () -> {
                         try (EmbeddedCluster cluster =

@@ -11,7 +11,6 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
-import org.ldfi.report.text.ResultText;
 import org.ldfi.solver.Finding;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,9 +37,7 @@ final class StatusText {
         }
         ProgressDisplay.listMessages(status).forEach(message -> out.println("  " + sanitizeText(message)));
         for (Finding finding : CampaignClient.decodeFindings(status)) {
-            out.println("  " + finding.id() + "  "
-                    + sanitizeText(ResultText.describeReason(finding.judgement().reason()) + ": "
-                            + finding.experiment().faults()));
+            out.println("  " + sanitizeText(ProgressDisplay.describeFinding(finding)));
         }
     }
 

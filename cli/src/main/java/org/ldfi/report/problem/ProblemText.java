@@ -106,7 +106,7 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
         return location
                 + (hasLostResponse
                         ? "a failed " + key.subject()
-                                + " may still have taken effect: retry it with an idempotency key, or undo it."
+                                + " may still have taken effect: retry it with an idempotency key, or undo it and the steps before it."
                         : "when " + key.subject()
                                 + " fails, retry it or undo the steps before it, and do not report success without it.");
     }

@@ -92,7 +92,9 @@ public final class Finder {
     /** Starts a trial for each worker that the finder does not yet occupy, or until one only repeats earlier runs. */
     public void startTrials() {
         int formerCount = -1;
-        while (!shapes.isEmpty() && waitingSteps.size() > formerCount && waitingSteps.size() < context.getWorkerShare()) {
+        while (!shapes.isEmpty()
+                && waitingSteps.size() > formerCount
+                && waitingSteps.size() < context.getWorkerShare()) {
             formerCount = waitingSteps.size();
             RequestShape shape = shapes.get(random.nextInt(shapes.size()));
             Experiment faultFreeRun = shape.faultFreeRuns()
