@@ -54,12 +54,16 @@ hypotheses behind breakers: size 1 of istio-layered takes 2,600 million units, a
 | A probe that refuses every branch of a join | It shows the fallback in round 2, but the bounds reach it with no fault to spare, so its hypotheses come no sooner. |
 | Keeping a part of the last waves free for the audit | Where all attempts share a span, 600 witnesses beyond k then waited. Some of their hypotheses are within reach of k faults, so no proof can end before they have run. |
 | A search for smaller witnesses of those hypotheses, with 3 to 24 million units in each job | It completed size 2 sooner, doubled the work of a round, and still left some of size 3. The whole proof takes 500 to 900 million. |
+| A complete search without witnesses beyond k, beside the last rounds | Where all attempts share a span, it had not ended after 1,200 CPU s in round 8. The large witnesses are what makes that proof affordable. |
 | A trial of 15 million units for each job | One hard rule ended it. It now ends by the predicted work of all rules. |
 
 I had guessed that wrong predictions caused the slow decay of the witnesses. From round 3 on only 5% miss; the rest are new, or did not fit.
 
 ## Not done
 
+- Fewer rounds where all attempts of a call share one span. The witnesses within k end in round 9 or 10. Several hundred larger ones take
+  some more, at about two in a run, and twelve witnesses that need a long search are found only once no other is left. Running the witness that
+  the proof beside each round finds should save a round or two.
 - Four rounds with probes, which is below the depth above.
 - Listing several sizes at once by families. It would need the failing sets of an incomplete size.
 - Following a guess at a witnessed hypothesis in the family search, in place of leaving the run out. That would show a chain of hypotheses in one round.

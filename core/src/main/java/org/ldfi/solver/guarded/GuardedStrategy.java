@@ -157,7 +157,7 @@ public final class GuardedStrategy implements Strategy {
         Question question = open.question();
         JobBatch batch = open.batch();
         if (planner.rejectsMethod(question, answer, enumeratedSize + 1)) {
-            cancelQuestions(other -> other == open || other.isOptional());
+            cancelQuestions(other -> other.equals(open) || other.isOptional());
             if (question instanceof Question.Gather) {
                 state = state.moveTo(RoundState.RUNNING);
                 startGathering();
