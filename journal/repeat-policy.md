@@ -27,6 +27,16 @@ from them. `FailureLog` keeps every failure across restarts of the search, and t
 The three watches for late work became one, whose tasks hold a copy each and run side by side. In 0.2.0 they followed one another, and a Redis client with
 four points took 464 s.
 
+## Time
+
+Three alternating runs on an idle machine with 32 cores, with the 17 small systems side by side at two faults, before every combination got a restart:
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| The median system | 44 to 45 s | 46 to 47 s, with one more kind of fault and the repeats of single faults |
+| The corrected Redis client | not run | 84 to 85 s |
+| One call without a timeout, on fixed ports, at one fault | not run | 97 to 98 s, of which 90 s are three requests that hang |
+
 ## Large systems
 
 playback.yaml as 180 HTTP services has 606 instances, and a run makes 2,300 calls in 6.5 s. One copy held 3,790 descriptors after its runs without faults,
@@ -40,7 +50,7 @@ proxy resets their calls and gives them no number, so their names equal those of
 - **A failed check was taken as verified for all sets with faults in the same services.** A connection that an earlier set had broken leaked in a later,
   harmless one, which became a failure. Each set now needs its own restart.
 - **A behaviour of one instance was taken to be all that a check depends on.** Two services that each write a late refund, or that each answer 200 with a
-  cold cache, passed alone and were never checked together on new processes. A check now follows each combination.
+  cold cache, passed alone and were never checked together on new processes. Each combination now runs on new processes, and is followed by the check.
 - **Testing the first flaky set alone was taken to be safe.** A rare failure also passes alone, and was then blamed on the other copies. Deleting the test
   made copies that share a file flaky. It now runs only if requests without faults have failed too.
 - **The watches of outdated answers were kept in `replay`.** It watched its first, passing answer again after each failure, and never ended.

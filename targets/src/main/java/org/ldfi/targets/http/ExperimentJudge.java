@@ -142,7 +142,9 @@ final class ExperimentJudge {
             refusedCalls = findRefusedCalls(experiment, knowledge);
         }
         remarks.addAll(Remarks.listCommandRemarks(bed));
-        boolean isFinal = decision.flakiness() != null || run.isFinalFailure();
+        // A check that races with late work varies too, and fails every time once that work is awaited.
+        boolean isFinal = run.isFinalFailure()
+                || (decision.flakiness() != null && bed.file.expectation().command() == null);
         publishAnswer(experiment, knowledge, decision, samples, isFinal);
         RunNotes notes = new RunNotes(remarks, List.copyOf(otherPoints), describeFlakiness(experiment, decision));
         return new Answer(buildEvidence(experiment, knowledge, baseline, run, refusedCalls, notes), isFinal);
@@ -297,7 +299,7 @@ final class ExperimentJudge {
                 experiment.faults().size() == 1 && bed.repeater.addAnswer(experiment, decision, samples);
         for (Sample sample : isFinal ? List.<Sample>of() : samples) {
             // A stray timeout would not come again when the run is repeated for its watch.
-            if (sample.hasFailed() != decision.isPass()
+            if (sample.hasFailed() == (!decision.isPass() && decision.flakiness() == null)
                     && (sample.run().slowPath() == null || sample.equals(decision.sample()))) {
                 isUnconfirmed |= bed.watches.requireWatches(
                         experiment,

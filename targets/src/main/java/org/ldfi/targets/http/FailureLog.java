@@ -83,6 +83,12 @@ final class FailureLog {
                 .toList();
     }
 
+    /** Returns whether the current search reports {@code experiment} as failing or flaky. */
+    synchronized boolean isReported(Experiment experiment) {
+        Entry entry = entriesByExperiment.get(experiment);
+        return entry != null && entry.isReported;
+    }
+
     /** Returns the reason of a failure of {@code experiment}, or an empty string. */
     synchronized String getReason(Experiment experiment) {
         Entry entry = entriesByExperiment.get(experiment);

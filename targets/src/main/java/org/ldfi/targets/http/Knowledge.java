@@ -29,7 +29,7 @@ final class Knowledge {
     /** The experiments that have failed after a restart of everything that may hold state. */
     final Set<Experiment> verifiedFailures = ConcurrentHashMap.newKeySet();
 
-    /** The combinations of behaviours under faults after which the check has passed, with all those instances newly started. */
+    /** The combinations of behaviours under faults that have passed with all those instances newly started. */
     final Set<Set<UUID>> checkedCombinations = ConcurrentHashMap.newKeySet();
 
     /** The behaviours of newly started instances in their first request. */

@@ -133,7 +133,7 @@ final class LateWorkWatch {
     }
 
     private boolean needsOwnRun(Source source) {
-        return needsRecheck(source) || (source.isPass() && bed.hasBrokenRequest);
+        return needsRecheck(source) || getsNewSystem(source) || (source.isPass() && bed.hasBrokenRequest);
     }
 
     private boolean needsRecheck(Source source) {
@@ -176,7 +176,7 @@ final class LateWorkWatch {
         boolean isNeeded = source.needsNewSystem() && !bed.file.isStateless();
         if (isNeeded && !bed.pool.hasSpareCopies(1)) {
             bed.notices.add(
-                    "late work: with one copy of the services, expect.command was repeated mostly after later requests, and not after first ones");
+                    "late work: with one copy of the services, it was awaited mostly after later requests, and not after first ones");
             return false;
         }
         return isNeeded;
@@ -217,7 +217,7 @@ final class LateWorkWatch {
             Recheck recheck = new Recheck(bed.executor, sourcesByCheck.keySet(), window);
             for (LateFailure late; (late = recheck.awaitFailure(time -> bed.awaitTime(time, knowledge))) != null; ) {
                 if (group.size() == 1) {
-                    return addLateFailure(late, knowledge, baselines.get(0), lease);
+                    return addLateFailure(group.get(0), late, knowledge, baselines.get(0), lease);
                 }
                 // Another run may have caused the failure, so it must repeat on an idle copy.
                 Source source = Objects.requireNonNull(sourcesByCheck.get(late.check()));
@@ -229,7 +229,7 @@ final class LateWorkWatch {
             hasLateExit |= lease.copy().pollExit();
             Failure lasting = findLastingFailure(lease, group.get(0));
             if (lasting != null) {
-                blameLastingFailure(lasting, List.copyOf(keysBySource.keySet()), knowledge, tasks)
+                recordLastingFailure(lasting, List.copyOf(keysBySource.keySet()), knowledge, tasks)
                         .forEach(keysBySource::remove);
             }
             return completedWatches.addAll(keysBySource.values());
@@ -256,7 +256,7 @@ final class LateWorkWatch {
     }
 
     /** Returns the sources that are watched again, each alone. One that was alone and had passed is no pass any more. */
-    private List<Source> blameLastingFailure(
+    private List<Source> recordLastingFailure(
             Failure failure, List<Source> sources, Knowledge knowledge, TaskGroup tasks) {
         if (sources.size() > 1) {
             sources.forEach(source -> tasks.submitTask(() -> watchGroup(List.of(source), knowledge, tasks)));
@@ -304,7 +304,7 @@ final class LateWorkWatch {
      * Returns whether {@code late} is an effect of the faults. A check that fails as late after a run without faults reads state
      * that expires.
      */
-    private boolean addLateFailure(LateFailure late, Knowledge knowledge, Baseline baseline, Lease lease)
+    private boolean addLateFailure(Source source, LateFailure late, Knowledge knowledge, Baseline baseline, Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Experiment experiment = late.check().experiment();
         if (experiment.faults().size() > 0) {
@@ -317,7 +317,9 @@ final class LateWorkWatch {
             if (control.awaitFailure(time -> bed.awaitTime(time, knowledge)) == null) {
                 bed.failures.addFailure(experiment, late.failure(), null);
                 bed.settleTimes.addLateCheckFailure(experiment.faults(), late.delay());
-                return true;
+                bed.invalidateByFailure(experiment, knowledge);
+                // The set is flaky, and its runs already repeat the check for that long.
+                return completedWatches.add(createKey(source, false));
             }
         }
         hasExpiringCheck = true;

@@ -388,15 +388,13 @@ final class PhaseRunner {
     }
 
     /**
-     * A check also sees what a behaviour does not show, such as a write to a file, and it sees all instances at once. So a pass of
-     * a first request needs new processes wherever the faults have changed a behaviour, once for each combination. Returns those
+     * A behaviour does not show all that an instance does, such as a header or a write to a file, and a caller or a check sees
+     * several instances at once. So a pass of a first request needs new processes wherever the faults have changed a behaviour,
+     * once for each combination. Returns those
      * behaviours by instance, or nothing if that has happened.
      */
     private Map<String, UUID> findUncheckedCombination(PhaseRun result) {
-        if (bed.file.expectation().command() == null
-                || result.phase() > 0
-                || result.run().failure() != null
-                || suspectInstances.isEmpty()) {
+        if (result.phase() > 0 || result.run().failure() != null || suspectInstances.isEmpty()) {
             return Map.of();
         }
         Map<String, UUID> outlines = new HashMap<>(bed.behaviours.digestOutlines(result.run()));

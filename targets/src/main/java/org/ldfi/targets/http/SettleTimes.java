@@ -92,6 +92,9 @@ final class SettleTimes {
     /** Records that the check command passed after a run of {@code faults}, and failed {@code delay} later. */
     synchronized void addLateCheckFailure(FaultSet faults, Duration delay) {
         Duration time = extendTime(getWaits(faults).recheckTime(), delay);
+        if (time.compareTo(getWaits(faults).recheckTime()) <= 0) {
+            return;
+        }
         waitsByFaultedServices.merge(collectServices(faults), new Waits(Duration.ZERO, time), Waits::merge);
         invalidations.invalidateAnswers("expect.command failed " + delay.toMillis() + " ms after the run of [" + faults
                 + "], so such runs now repeat it for " + time.toMillis() + " ms");

@@ -206,10 +206,10 @@ final class TestBed implements AutoCloseable {
         return hasLateExit;
     }
 
-    /** Makes {@code used} outdated if {@code experiment}, whose answer was another, has a failure that nothing explains. */
+    /** Makes {@code used} outdated if {@code experiment}, whose answer was a pass, has a failure that nothing explains. */
     void invalidateByFailure(Experiment experiment, Knowledge used) {
         checkVersion(used);
-        if (failures.countUnexplainedFailures(experiment) > 0) {
+        if (failures.countUnexplainedFailures(experiment) > 0 && !failures.isReported(experiment)) {
             repeater.removeExperiment(experiment);
             invalidations.invalidateAnswers("further runs of [" + experiment.faults() + "] contradict its answer ("
                     + failures.getReason(experiment) + ")");

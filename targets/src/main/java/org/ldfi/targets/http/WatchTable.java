@@ -62,7 +62,7 @@ final class WatchTable {
      */
     synchronized boolean requireWatches(
             Experiment experiment, Sample sample, Collection<UUID> outlines, boolean watchesCombinations) {
-        boolean needsNewSystem = watchesCombinations && sample.phase() == 0 && requiredFirstOutlines.addAll(outlines);
+        boolean needsNewSystem = !sample.hasFailed() && sample.phase() == 0 && requiredFirstOutlines.addAll(outlines);
         boolean isNewCombination =
                 needsNewSystem || (watchesCombinations && requiredCombinations.add(Set.copyOf(outlines)));
         List<UUID> newOutlines = outlines.stream().filter(requiredOutlines::add).toList();
