@@ -42,6 +42,12 @@ final class JobBatch {
     /** The bounds grow more slowly with the size than the families, so they get equal time for about three CPU minutes even so. */
     private static final long EQUAL_WORK = 1_200_000_000;
 
+    /**
+     * After the rivals have won a size with less work than this, a few CPU minutes, they get as much alone for the next. Where that is
+     * enough, as on playback.yaml, a race would cost several times as much.
+     */
+    private static final long SHORT_WORK = 300_000_000;
+
     /** The two sides of an enumeration. The rivals are the bounds and the perturbation analysis. */
     enum Winner {
         NONE,
@@ -65,6 +71,7 @@ final class JobBatch {
 
     private Winner favorite = Winner.NONE;
     private Winner winner = Winner.NONE;
+    private boolean defersFamilies;
     private boolean prefersPortfolio;
     private int candidateCount;
     private long workCount;
@@ -191,6 +198,8 @@ final class JobBatch {
                 abandonFamilies(tree);
             } else if (tree.isComplete()) {
                 finishSearch(tree);
+            } else if (defersFamilies && workCount > SHORT_WORK) {
+                restartWithFamilies();
             } else if (trees.size() == 1 && tree.isSearchingFamilies() && !template.getListsSets()) {
                 startRivalsIfDue(tree);
             } else if (countRivals() == 1
@@ -253,6 +262,14 @@ final class JobBatch {
         }
     }
 
+    private void restartWithFamilies() {
+        defersFamilies = false;
+        cancelJobs();
+        trees.clear();
+        trees.add(new JobTree(
+                context, template.toBuilder().setKnowsSmallerSets(true).build(), 1));
+    }
+
     private void abandonFamilies(JobTree families) {
         families.cancelJobs();
         trees.remove(families);
@@ -271,6 +288,16 @@ final class JobBatch {
     /** Returns which side has finished first, if both have run. */
     Winner getWinner() {
         return winner;
+    }
+
+    /** Returns whether the rivals have beaten the families, with little work. */
+    boolean hasQuickRivals() {
+        return winner == Winner.RIVALS && workCount < SHORT_WORK;
+    }
+
+    /** Requires a template without the families, which replace its searches once those take long. */
+    void deferFamilies() {
+        defersFamilies = true;
     }
 
     void setFavorite(Winner lastWinner) {

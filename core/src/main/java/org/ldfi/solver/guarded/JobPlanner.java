@@ -286,8 +286,14 @@ final class JobPlanner {
         int partCount =
                 question.listing() == null ? 1 : question.listing().addRechecks(template, options.workerCount());
         template.setKnowsSmallerSets(question.isNextSize() && question.size() > 0 && question.listing() == null);
+        boolean allowsFamilies = template.getKnowsSmallerSets();
+        boolean defersFamilies = allowsFamilies && lastEnumeration != null && lastEnumeration.hasQuickRivals();
+        template.setKnowsSmallerSets(allowsFamilies && !defersFamilies);
         JobBatch batch = new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
-        if (template.getKnowsSmallerSets()) {
+        if (defersFamilies) {
+            batch.deferFamilies();
+        }
+        if (allowsFamilies) {
             batch.setFavorite(lastEnumeration == null ? JobBatch.Winner.NONE : lastEnumeration.getWinner());
             lastEnumeration = batch;
         }
