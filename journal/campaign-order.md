@@ -22,3 +22,18 @@ Each search is told its share of the workers through the log, and speculates onl
 A solver job may share a slot with an experiment that takes over a second. It never does on real services, nor with an experiment that has failed
 before, which may have timed out beside a job. Two tasks that take turns would keep a slot from ever being empty, so no slot is shared while an earlier
 campaign waits for a whole one.
+
+## Figures
+
+Twenty realistic meshes on 200 slots, one run each. Their 4,000 experiments allow about 78 an hour.
+
+| build | workers | campaigns an hour | mean wait | first verdict |
+| --- | --- | --- | --- | --- |
+| Before the family search | 5 of 40 slots | 65 | 12.8 minutes | 7.8 minutes |
+| With it | 8 of 25 slots | 56 | 15.9 minutes | 8.6 minutes |
+
+In the second run every worker's heap was nearly full after 9 to 11 minutes, and the workers halved their slots repeatedly, also for experiments that only wait.
+At the low point 17 of 200 slots ran an experiment. A limit on solver jobs alone would avoid that; it is not built.
+
+The oldest campaigns also wait for a slot in each round, because all experiments of a wave end together and younger campaigns take the slots within the seconds
+that the solver needs. Holding the slots meanwhile would cost about as much throughput as it saves waiting, by estimate; it is not built either.

@@ -33,6 +33,11 @@ is copied to the followers for this, and a follower that is behind, damaged or o
 | Pacing at 40 MB/s for each coordinator | Chosen, so that chunks cannot fill the link that Raft needs. A limit on calls in flight would adapt to the link, but a unary call does not tell the server when its reply has left. |
 | Compressing the log's entries on the leader | Not built. It would run on the thread that answers polls. The worker compresses its result instead. |
 
+On 200 machines, each capped at 1 Gbit/s, the leader sent 46 MB for that campaign and no worker fell silent. The changes were measured only together.
+
+On 1,000 processes, 4.5 to a core and with heaps of 619 MiB, the campaign did not finish. Eighteen idle workers stalled for over 2 s just after the submission, when all
+of them load the definition, and 30 more during the proofs. Then one solver job fitted no heap, and each worker that tried it was evicted or nearly so.
+
 ## Limits on a campaign
 
 | option | outcome |
