@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static org.ldfi.targets.http.FakeServices.LONG_TIMEOUT;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
@@ -41,13 +42,15 @@ class HttpRepeatsIT extends HttpTargetTestBase {
                 return 200;
             }
             SystemCopy copy = currentBed.get().pool.listCopies().get(0);
-            Future<Integer> blockedCall;
+            Socket blockedCall;
             // The event loop needs this monitor for each request.
             synchronized (copy.getRegistry()) {
-                blockedCall = services.executor.submit(() -> services.forwardCall(call, "b/y"));
+                blockedCall = services.startCall(call, "b/y");
                 await().atMost(LONG_TIMEOUT).until(() -> copy.getProxies().hasStalledSince(System.nanoTime()));
             }
-            throw new IOException("closing after status " + blockedCall.get());
+            try (blockedCall) {
+                throw new IOException("closing after the response byte " + blockedCall.getInputStream().read());
+            }
         });
         services.addService("a", "", call -> 200);
         services.addService("b", "", call -> 200);

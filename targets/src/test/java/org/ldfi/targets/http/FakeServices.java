@@ -116,13 +116,20 @@ final class FakeServices implements AutoCloseable {
 
     /** Sends a request, and closes its connection once the handler has begun. */
     void abandonCall(Call parent, String target, CountDownLatch handlerBegan) throws IOException, InterruptedException {
-        URI uri = resolveTarget(target);
-        try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
-            String traceparent = parent.headers().get("Traceparent").get(0);
-            String request = "GET " + uri.getPath() + " HTTP/1.1\r\ntraceparent: " + traceparent + "\r\n\r\n";
-            socket.getOutputStream().write(request.getBytes(UTF_8));
+        Socket socket = startCall(parent, target);
+        try (socket) {
             handlerBegan.await();
         }
+    }
+
+    /** Returns a connection on which a request has been written, whether or not the proxy is reading. */
+    Socket startCall(Call parent, String target) throws IOException {
+        URI uri = resolveTarget(target);
+        Socket socket = new Socket(uri.getHost(), uri.getPort());
+        String traceparent = parent.headers().get("Traceparent").get(0);
+        String request = "GET " + uri.getPath() + " HTTP/1.1\r\ntraceparent: " + traceparent + "\r\n\r\n";
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        return socket;
     }
 
     URI resolveTarget(String target) throws IOException {
