@@ -10,7 +10,6 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,7 +48,8 @@ class HttpRepeatsIT extends HttpTargetTestBase {
                 await().atMost(LONG_TIMEOUT).until(() -> copy.getProxies().hasStalledSince(System.nanoTime()));
             }
             try (blockedCall) {
-                throw new IOException("closing after the response byte " + blockedCall.getInputStream().read());
+                throw new IOException("closing after the response byte "
+                        + blockedCall.getInputStream().read());
             }
         });
         services.addService("a", "", call -> 200);
