@@ -65,3 +65,9 @@ no class. About one in a thousand cases with many classes showed it, before any 
 - Garbage collection takes 20 to 50% of the time when families are large. A node takes 80 or 136 bytes; flat arrays were not tried.
 - The decided share never falls, but it is no forecast: each division halves a share, so it passes 99% long before the end.
 - The minimal sets of the smaller sizes are held one by one on each worker. Only the largest size is factored throughout.
+
+## The race on a mesh that the bounds solve quickly
+
+With the race, playback.yaml took 248 CPU s on 32 busy cores, against 40 in 0.2.0. Letting the bounds start alone after any cheap size lost on `hedge-above-counter`,
+which was unfinished at 336 CPU s against 81: there the families had won the cheap size. So the bounds start alone only after they have won one, and the batch starts
+again with the families if they then take long.
