@@ -57,7 +57,7 @@ final class AttemptNode {
     static List<AttemptNode> listAttempts(
             TraceNode root, FaultSet faults, List<FaultKind> kinds, Predicate<Fault> isInScope) {
         List<AttemptNode> attempts = new ArrayList<>(List.of(new AttemptNode(root, null, "")));
-        Map<TraceNode, AttemptNode> attemptsBySpan = new IdentityHashMap<>();
+        IdentityHashMap<TraceNode, AttemptNode> attemptsBySpan = new IdentityHashMap<>();
         for (int index = 0; index < attempts.size(); index++) {
             AttemptNode attempt = attempts.get(index);
             attemptsBySpan.put(attempt.span, attempt);
