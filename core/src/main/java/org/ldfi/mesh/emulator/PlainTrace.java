@@ -147,8 +147,9 @@ final class PlainTrace {
         node.children.forEach(child -> addSpans(child, id));
     }
 
-    private static String maskResult(Span span) {
-        return span.parent() == Span.NO_PARENT && span.result().startsWith("counter ")
+    /** With noise, no counter is declared, so a failed check does not name one. */
+    private String maskResult(Span span) {
+        return noise != 0 && span.parent() == Span.NO_PARENT && span.result().startsWith("counter ")
                 ? FINAL_CHECK_RESULT
                 : span.result();
     }

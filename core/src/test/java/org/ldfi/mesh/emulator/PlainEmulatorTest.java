@@ -25,6 +25,26 @@ import org.ldfi.model.TargetException;
 
 class PlainEmulatorTest {
     @Test
+    void theCauseOfAFailedFinalCheckIsTheCounterThatIsOutOfBounds() throws TargetException {
+        Mesh mesh = MeshFile.parse("""
+                version: 1
+                entry: {call: bank.pay, attempts: 2}
+                expect: {counters: {fees: {max: 1}, holds: {min: 1}}}
+                services:
+                  bank: {endpoints: {pay: {steps: [{increment: fees}, {increment: holds}]}}}
+                """, "test mesh");
+        Experiment experiment = new Experiment(1, Request.EMPTY, FaultSet.of(Fault.parse("drop-response:bank.pay@1")));
+
+        Evidence evidence = new PlainEmulator(mesh, 0).run(experiment);
+
+        assertThat(EvidenceChecker.checkEvidence(experiment, evidence)
+                        .judgement()
+                        .cause()
+                        .subject())
+                .isEqualTo("fees");
+    }
+
+    @Test
     void plainEvidenceHasTheSameOutcomeAndNothingButAttemptsHandlersAndDeclaredCounters() throws TargetException {
         for (long seed = 0; seed < 300; seed++) {
             Mesh mesh = HostileMeshGenerator.generateMesh(seed, true);
@@ -70,7 +90,10 @@ class PlainEmulatorTest {
 
     private static void assertPlain(Evidence evidence) {
         assertThat(evidence.structured() || evidence.attributesTraced()).isFalse();
-        assertThat(Objects.toString(evidence.reason())).doesNotContain("counter");
+        String reason = Objects.toString(evidence.reason());
+        if (reason.contains("counter")) {
+            assertThat(evidence.promises().checkKeys()).contains(reason.substring("counter ".length()));
+        }
         for (Span span : evidence.spans()) {
             assertThat(span.stage()).isZero();
             assertThat(span.group()).isNull();

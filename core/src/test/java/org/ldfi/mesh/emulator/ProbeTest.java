@@ -75,7 +75,7 @@ class ProbeTest {
                 Request.EMPTY, null, Map.of("buy@1/pay@1", OK), Map.of(), FaultSet.EMPTY, Invocation.Mode.TRACED);
         assertThat(runSession(client)).containsExactly("run 0-5 pass, buy@1 0-5 ok, handler 1-4 ok, pay@1 2-4 ok");
         assertThat(runSession(client.withMode(Invocation.Mode.WHOLE_RUN)).get(0))
-                .startsWith("run 0-5 final check failed");
+                .startsWith("run 0-5 counter ");
     }
 
     private static Invocation invokeShop(Map<String, Stub> stubs) {
