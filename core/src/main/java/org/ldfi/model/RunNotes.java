@@ -20,6 +20,9 @@ public record RunNotes(
     /** Starts the notice that lists services without a fault. */
     public static final String UNTESTED_PREFIX = "not tested: ";
 
+    /** Starts a remark about work that a target has seen and could not test. No size above 0 is then complete. */
+    public static final String GAP_PREFIX = "coverage gap: ";
+
     /** The number of a refused attempt. No proxy sees one, so it is inferred, and the others are numbered without it. */
     public static final String REFUSED_SUFFIX = "@0";
 

@@ -54,6 +54,12 @@ final class NoteTable {
         return flakinessByExperiment.containsKey(experiment);
     }
 
+    /** Returns whether a remark starts with {@link RunNotes#GAP_PREFIX}. */
+    boolean hasCoverageGap() {
+        SortedSet<String> tail = remarks.tailSet(RunNotes.GAP_PREFIX);
+        return !tail.isEmpty() && tail.first().startsWith(RunNotes.GAP_PREFIX);
+    }
+
     /** Returns the size of the smallest flaky set, or {@link Integer#MAX_VALUE}. */
     int getSmallestFlakySize() {
         return smallestFlakySize;

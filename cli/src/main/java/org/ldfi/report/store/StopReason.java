@@ -11,7 +11,7 @@ public enum StopReason {
     LIMIT_EXCEEDED,
     /** The search has ended, but the outcome of some fault set kept varying. */
     FLAKY,
-    /** The search has ended, but the inferred lineage of some handler is not fully tested. */
+    /** The search has ended, but the services did work that could not be tested. */
     UNTESTED,
     MIXED_VERSIONS,
     CLUSTER_UNAVAILABLE
