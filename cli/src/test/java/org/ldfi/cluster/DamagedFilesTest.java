@@ -5,6 +5,7 @@ import static org.ldfi.cli.CommandResult.runLdfi;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.interfaces.ECPrivateKey;
@@ -29,7 +30,6 @@ import org.ldfi.cluster.config.TargetRegistry;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.cluster.store.LogStore;
 import org.ldfi.cluster.tls.Role;
-import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.targets.TargetSpec;
@@ -115,15 +115,22 @@ class DamagedFilesTest {
     }
 
     @Test
-    void aFullDiskIsReportedWithoutAStackTrace() throws IOException {
-        Files.createSymbolicLink(
-                directory.resolve("cluster.json" + SyncedFiles.TEMPORARY_SUFFIX), Path.of("/dev/full"));
+    void aFullDiskIsReportedWithoutAStackTrace() throws IOException, InterruptedException {
+        // With a file size limit of 0, every write to a regular file fails.
+        Process process = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "ulimit -f 0; exec \"$0\" -XX:-UsePerfData -cp \"$1\" org.ldfi.cli.Main cluster init --dir \"$2\"",
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        System.getProperty("java.class.path"),
+                        directory.toString())
+                .start();
 
-        assertThat(runLdfi("cluster", "init", "--dir", directory)
-                        .assertExitCode(ExitCode.INTERNAL_ERROR)
-                        .err())
+        assertThat(process.getErrorStream())
+                .asString(StandardCharsets.UTF_8)
                 .startsWith("ldfi: I/O error: ")
                 .hasLineCount(1);
+        assertThat(process.waitFor()).isEqualTo(ExitCode.INTERNAL_ERROR);
     }
 
     private ClusterDirectory createCluster() {

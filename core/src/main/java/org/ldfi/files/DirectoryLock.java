@@ -3,7 +3,6 @@ package org.ldfi.files;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
@@ -27,7 +26,7 @@ public final class DirectoryLock implements Closeable {
 
     /** Creates {@code directory} if needed and locks it, or throws {@link InputException} if it is in use. */
     public static DirectoryLock acquire(Path directory) throws IOException {
-        Path path = Files.createDirectories(directory).toRealPath().resolve(FILE_NAME);
+        Path path = SyncedFiles.createDirectories(directory).toRealPath().resolve(FILE_NAME);
         if (HELD_PATHS.add(path)) {
             FileChannel channel = null;
             boolean isLocked = false;

@@ -30,7 +30,7 @@ record BackupFile(Path path) {
     private static final String FORMAT_ONE_HEADER = "ldfi backup, format 1\n";
 
     void writeParts(Iterator<LogPart> parts) throws IOException {
-        SyncedFiles.writeFile(path, output -> {
+        SyncedFiles.createPrivateFile(path, output -> {
             CheckedOutputStream checked = new CheckedOutputStream(output, new CRC32C());
             checked.write(HEADER.getBytes(StandardCharsets.US_ASCII));
             while (parts.hasNext()) {

@@ -2,6 +2,7 @@ package org.ldfi.cluster.launch;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +49,8 @@ public final class Backups {
                     new BackupFile(file).writeParts(parts);
                     return;
                 }
+            } catch (FileAlreadyExistsException e) {
+                throw new InputException(file + ": another process has created the file during the backup", e);
             } catch (UnavailableException e) {
                 if (states.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
                     throw e;
