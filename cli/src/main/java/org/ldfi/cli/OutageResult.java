@@ -19,6 +19,7 @@ final class OutageResult {
     private final Path clusterDirectory;
     private final CampaignDirectoryWriter writer;
     private CampaignStatus lastStatus;
+    private boolean hasSeenStatus;
 
     OutageResult(CampaignDefinition definition, Path clusterDirectory, CampaignDirectoryWriter writer) {
         this.clusterDirectory = clusterDirectory;
@@ -36,9 +37,13 @@ final class OutageResult {
 
     void recordStatus(CampaignStatus status) {
         lastStatus = status;
+        hasSeenStatus = true;
     }
 
-    /** Writes an incomplete result with the cause and the remedy. The export of an earlier run only gains that notice. */
+    /**
+     * Writes an incomplete result with the cause and the remedy. If this run saw no status, the export of an earlier run is
+     * the newest known state, and only gains that notice.
+     */
     void writeResult(UnavailableException cause) {
         CampaignDirectory directory = writer.getDirectory();
         String message =
@@ -49,7 +54,7 @@ final class OutageResult {
                         + "' shows as missing or, if a majority is lost for good, run 'ldfi cluster recover';"
                         + " then repeat this run with --output " + Formats.quotePath(directory.getPath())
                         + " to resume it)";
-        if (directory.hasResult()) {
+        if (directory.hasResult() && !hasSeenStatus) {
             CampaignResult earlier = directory.readResult();
             if (!earlier.notices().contains(message)) {
                 ObjectNode json = StoreJson.MAPPER.valueToTree(earlier);

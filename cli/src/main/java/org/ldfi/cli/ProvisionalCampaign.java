@@ -192,7 +192,7 @@ final class ProvisionalCampaign {
         }
     }
 
-    /** The rename is atomic, so an interrupted deletion never leaves the results without their journal. */
+    /** The rename is atomic and synced, so an interrupted deletion never leaves the results without their journal. */
     private static void discardState(@Nullable Path stateDirectory) {
         if (stateDirectory == null) {
             return;
@@ -200,7 +200,8 @@ final class ProvisionalCampaign {
         Path discarded = stateDirectory.resolveSibling(stateDirectory.getFileName() + ".discarded");
         try {
             SyncedFiles.deleteTree(discarded);
-            SyncedFiles.deleteTree(Files.move(stateDirectory, discarded));
+            SyncedFiles.moveFile(stateDirectory, discarded);
+            SyncedFiles.deleteTree(discarded);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -35,7 +35,6 @@ import picocli.CommandLine.Option;
             "Exit codes: 0 no bug, 1 findings, 2 bad input, 3 incomplete, 4 internal error."
         })
 final class RunCommand extends Subcommand {
-    private static final String STATE_DIRECTORY = "state";
 
     @Mixin
     private OutputOptions outputOptions;
@@ -74,14 +73,13 @@ final class RunCommand extends Subcommand {
                     outputOptions.openWriter(Manifests.createManifest(definition, spec.toJson()))) {
                 CampaignDirectory directory = writer.getDirectory();
 
-                Path stateDirectory = directory.getPath().resolve(STATE_DIRECTORY);
+                Path stateDirectory = directory.getPath().resolve(CampaignDirectory.STATE_DIRECTORY);
                 CampaignSize probe = submission.probe();
                 if (spec instanceof TargetSpec.Command command) {
                     new CommandPin(
                                     command,
                                     probe == null ? null : probe.evidence().version())
-                            .prepareDirectory(
-                                    directory.getPath(), stateDirectory, hasCompleteResult(directory), getErr());
+                            .prepareDirectory(writer, stateDirectory, hasCompleteResult(directory), getErr());
                 } else if (spec.runsCommands() && directory.hasResult()) {
                     checkTargetIsUnchanged(directory, probe);
                 }

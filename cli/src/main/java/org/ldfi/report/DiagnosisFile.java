@@ -17,13 +17,13 @@ import org.ldfi.report.trace.CallSite;
  * @param diagnoses by {@link #toKey}
  */
 public record DiagnosisFile(Map<String, Diagnosis> diagnoses, List<CallSite> calls) {
-    private static final String FILE_NAME = "diagnoses.json";
+    static final DiagnosisFile EMPTY = new DiagnosisFile(Map.of(), List.of());
+
+    private static final String FILE_NAME = CampaignDirectory.DIAGNOSES_FILE;
 
     public static DiagnosisFile read(CampaignDirectory directory) {
         Path file = directory.getPath().resolve(FILE_NAME);
-        return Files.exists(file)
-                ? VersionedJson.readDocument(file, DiagnosisFile.class)
-                : new DiagnosisFile(Map.of(), List.of());
+        return Files.exists(file) ? VersionedJson.readDocument(file, DiagnosisFile.class) : EMPTY;
     }
 
     /** A resumed campaign may replace a finding's fault set, so the key names the run too. */

@@ -31,7 +31,8 @@ final class DiagnosisFileUpdater {
             List<FindingRecord> findings,
             TraceSource source,
             List<Experiment> faultFreeExperiments) {
-        DiagnosisFile stored = DiagnosisFile.read(directory);
+        // An emulated target gives every trace again.
+        DiagnosisFile stored = source.isEmulated() ? DiagnosisFile.EMPTY : DiagnosisFile.read(directory);
         CallGraph graph = new CallGraph(stored.calls());
         List<FindingRecord> missingFindings = findings.stream()
                 .limit(source.isEmulated() ? MAX_EMULATED_DIAGNOSIS_COUNT : MAX_REAL_DIAGNOSIS_COUNT)

@@ -38,6 +38,10 @@ public final class ReportCommand extends Subcommand {
     @Override
     public Integer call() {
         CampaignDirectory directory = CampaignDirectory.open(path);
+        return directory.runLocked(() -> rewriteReports(directory));
+    }
+
+    private int rewriteReports(CampaignDirectory directory) {
         reportOptions.validateInputs(path);
         TargetSpec spec = targetOptions.findSpec();
         if (spec != null && !directory.readManifest().targetSpec().isEmpty()) {

@@ -35,7 +35,7 @@ public record Comparison(
         long coldExperimentCount,
         List<Change> changes,
         List<Rerun> reruns) {
-    public static final String FILE_NAME = "comparison.json";
+    public static final String FILE_NAME = CampaignDirectory.COMPARISON_FILE;
 
     public enum Status {
         NEW,

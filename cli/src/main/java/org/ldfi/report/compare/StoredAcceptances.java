@@ -15,14 +15,14 @@ import tools.jackson.databind.JsonNode;
 
 /** The content of {@code acceptances.json}: the accepted findings with which the reports were last written. */
 public record StoredAcceptances(List<Acceptance> accepted) {
-    private static final String FILE_NAME = "acceptances.json";
+    private static final String FILE_NAME = CampaignDirectory.ACCEPTANCES_FILE;
     private static final Pattern PAGE_DATA = Pattern.compile("<script id=\"report-data\"[^>]*>([^<]*)</script>");
 
     public static List<Acceptance> read(CampaignDirectory directory) {
         Path file = directory.getPath().resolve(FILE_NAME);
         return Files.exists(file)
                 ? VersionedJson.readDocument(file, StoredAcceptances.class).accepted()
-                : readFromPage(directory.getPath().resolve("report.html"));
+                : readFromPage(directory.getPath().resolve(CampaignDirectory.HTML_FILE));
     }
 
     public void write(CampaignDirectory directory) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import org.ldfi.report.Report;
 import org.ldfi.report.problem.Problem;
+import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
@@ -25,7 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
  * scripts insert it only as text nodes, and the content security policy forbids every other script and all requests.
  */
 public final class HtmlReport {
-    public static final String FILE_NAME = "report.html";
+    public static final String FILE_NAME = CampaignDirectory.HTML_FILE;
 
     /** In dependency order; they share one scope. */
     private static final List<String> SCRIPT_NAMES = List.of(

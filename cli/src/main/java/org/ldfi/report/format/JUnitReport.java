@@ -19,6 +19,7 @@ import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import org.ldfi.report.Report;
 import org.ldfi.report.problem.Problem;
+import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.ResultFacts;
@@ -31,7 +32,7 @@ import org.w3c.dom.Element;
  * itself, which has an error if the search did not finish.
  */
 public final class JUnitReport {
-    public static final String FILE_NAME = "junit.xml";
+    public static final String FILE_NAME = CampaignDirectory.JUNIT_FILE;
 
     /** The characters that XML 1.0 cannot hold, even as references. */
     private static final Pattern ILLEGAL_CHARACTER =

@@ -11,6 +11,7 @@ import org.ldfi.report.Report;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.problem.Problem;
+import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
@@ -20,7 +21,7 @@ import org.ldfi.report.text.ResultWarnings;
 
 /** Writes {@code summary.md}, which is short enough for a CI job's summary page or a chat message. */
 public final class MarkdownReport {
-    public static final String FILE_NAME = "summary.md";
+    public static final String FILE_NAME = CampaignDirectory.MARKDOWN_FILE;
 
     private static final int MAX_ROW_COUNT = 50;
     /** Markup within a line, and the triggers of mentions and automatic links. No escaped text starts a line. */

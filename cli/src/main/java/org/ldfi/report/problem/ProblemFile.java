@@ -13,7 +13,7 @@ import org.ldfi.report.store.VersionedJson;
  * @param problems by rank
  */
 public record ProblemFile(List<Problem> problems) {
-    private static final String FILE_NAME = "problems.json";
+    private static final String FILE_NAME = CampaignDirectory.PROBLEMS_FILE;
 
     /** Returns nothing if the reports of {@code directory} were last written by a release before 0.3.0. */
     public static Optional<ProblemFile> read(CampaignDirectory directory) {

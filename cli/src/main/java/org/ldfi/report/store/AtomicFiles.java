@@ -1,11 +1,11 @@
 package org.ldfi.report.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.ldfi.files.SyncedFiles;
-import org.ldfi.model.InputException;
 
-/** Writes the files of an output directory. The user chose that directory, so a failure is an input error. */
+/** Writes the files of an output directory. A failure, such as a full disk, is an {@link UncheckedIOException}. */
 public final class AtomicFiles {
     private AtomicFiles() {}
 
@@ -13,7 +13,11 @@ public final class AtomicFiles {
         try {
             SyncedFiles.writeFile(file, content);
         } catch (IOException e) {
-            throw new InputException(file + ": cannot write the file: " + e, e);
+            throw createWriteError(file, e);
         }
+    }
+
+    static UncheckedIOException createWriteError(Path path, IOException cause) {
+        return new UncheckedIOException("cannot write " + path + ": " + cause, cause);
     }
 }

@@ -1,11 +1,14 @@
 package org.ldfi.report.store;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.files.DirectoryLock;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 
@@ -20,7 +23,19 @@ public final class CampaignDirectory {
     static final String SET_DIAGRAM_FILE = "failing-sets.bin";
     static final String SET_LIST_FILE = "failing-sets.jsonl";
     static final String LINEAGE_FILE = "lineage.bin";
-    static final List<String> VERIFIED_FILES = List.of(MANIFEST_FILE, EXPERIMENTS_FILE, SET_DIAGRAM_FILE, LINEAGE_FILE);
+    static final String CHECKSUMS_FILE = "checksums.json";
+    public static final String STATE_DIRECTORY = "state";
+    public static final String HTML_FILE = "report.html";
+    public static final String JUNIT_FILE = "junit.xml";
+    public static final String MARKDOWN_FILE = "summary.md";
+    public static final String PROBLEMS_FILE = "problems.json";
+    public static final String DIAGNOSES_FILE = "diagnoses.json";
+    public static final String COMPARISON_FILE = "comparison.json";
+    public static final String ACCEPTANCES_FILE = "acceptances.json";
+
+    /** The files that state an answer. They are removed first and in this order, so that none outlives its sources. */
+    static final List<String> ANSWER_FILES =
+            List.of(JUNIT_FILE, MARKDOWN_FILE, HTML_FILE, PROBLEMS_FILE, RESULT_FILE, SET_LIST_FILE);
 
     private final Path path;
     /** The file is written once, and can hold megabytes. */
@@ -107,12 +122,26 @@ public final class CampaignDirectory {
 
     /** Writes {@code failing-sets.jsonl}, however large it is, and returns its path. */
     public Path writeSetList() {
-        FailingSetDiagram sets = readFailingSets();
-        Path file = path.resolve(SET_LIST_FILE);
-        if (hasSetDiagram()) {
-            SetListFile.write(file, sets);
+        return runLocked(() -> {
+            FailingSetDiagram sets = readFailingSets();
+            Path file = path.resolve(SET_LIST_FILE);
+            if (hasSetDiagram()) {
+                SetListFile.write(file, sets);
+            }
+            return file;
+        });
+    }
+
+    /** Runs {@code action}, which derives files from the result, or throws if another process writes the directory. */
+    public <T> T runLocked(Supplier<T> action) {
+        try {
+            DirectoryLock lock = DirectoryLock.acquire(path);
+            try (lock) {
+                return action.get();
+            }
+        } catch (IOException e) {
+            throw AtomicFiles.createWriteError(path, e);
         }
-        return file;
     }
 
     /** Releases before 0.3.0 stored only the list. */

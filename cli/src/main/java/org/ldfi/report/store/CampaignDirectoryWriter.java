@@ -1,6 +1,7 @@
 package org.ldfi.report.store;
 
 import com.google.protobuf.ByteString;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.files.DirectoryLock;
 import org.ldfi.files.SyncedFiles;
@@ -22,13 +25,19 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     private static final Set<String> OWN_FILES =
             Set.of(DirectoryLock.FILE_NAME, CampaignDirectory.MANIFEST_FILE + SyncedFiles.TEMPORARY_SUFFIX);
 
+    /** Holds a new result until all its files are written. */
+    private static final String STAGING_DIRECTORY = "new-result.tmp";
+
     private final Path path;
     private final DirectoryLock lock;
-    private final CampaignManifest manifest;
+    private final CampaignManifest requestedManifest;
+    private CampaignManifest manifest;
 
-    private CampaignDirectoryWriter(Path path, DirectoryLock lock, CampaignManifest manifest) {
+    private CampaignDirectoryWriter(
+            Path path, DirectoryLock lock, CampaignManifest requestedManifest, CampaignManifest manifest) {
         this.path = path;
         this.lock = lock;
+        this.requestedManifest = requestedManifest;
         this.manifest = manifest;
     }
 
@@ -47,13 +56,21 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
                 if (stored.isEmpty()) {
                     VersionedJson.writeDocument(path.resolve(CampaignDirectory.MANIFEST_FILE), manifest);
                 }
-                return new CampaignDirectoryWriter(path, lock, stored.orElse(manifest));
+                CampaignDirectoryWriter writer =
+                        new CampaignDirectoryWriter(path, lock, manifest, stored.orElse(manifest));
+                if (ArchiveMove.RESULT.isUnfinished(path)) {
+                    ArchiveMove.RESULT.moveFiles(path, null);
+                }
+                if (ArchiveMove.CAMPAIGN.isUnfinished(path)) {
+                    writer.archiveCampaign();
+                }
+                return writer;
             } catch (IOException | RuntimeException e) {
                 lock.close();
                 throw e;
             }
         } catch (IOException e) {
-            throw new InputException(path + ": cannot use the output directory: " + e, e);
+            throw AtomicFiles.createWriteError(path, e);
         }
     }
 
@@ -67,7 +84,27 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     }
 
     /**
-     * Writes the files of a campaign that has ended. A crash leaves either all of them or no {@code result.json}.
+     * Moves the campaign's state, result and reports to a new {@code earlier-N}, and returns that. The directory then holds
+     * a campaign that has not begun, with a new submission key. Files that ldfi did not write stay.
+     */
+    public Path archiveCampaign() {
+        manifest = new CampaignManifest(
+                requestedManifest.identity(),
+                UUID.randomUUID().toString(),
+                requestedManifest.targetSource(),
+                requestedManifest.targetSpec(),
+                requestedManifest.options());
+        try {
+            return ArchiveMove.CAMPAIGN.moveFiles(path, manifest);
+        } catch (IOException e) {
+            throw AtomicFiles.createWriteError(path, e);
+        }
+    }
+
+    /**
+     * Writes the files of a campaign that has ended, and removes the reports of the stored result. That result stays until
+     * the new one is whole, and moves to {@code earlier-N} unless the new one continues it. A crash leaves either all files
+     * of one result or no {@code result.json}.
      *
      * @param result is called after {@code experiments} has been consumed, so it can report their number
      */
@@ -76,23 +113,69 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
             FailingSetDiagram failingSets,
             List<ByteString> lineageDeltas,
             Supplier<CampaignResult> result) {
-        Path resultFile = path.resolve(CampaignDirectory.RESULT_FILE);
-        try {
-            Files.deleteIfExists(resultFile);
-            Files.deleteIfExists(path.resolve(CampaignDirectory.SET_LIST_FILE));
+        Path staging = path.resolve(STAGING_DIRECTORY);
+        Closeable cleanup = () -> SyncedFiles.deleteTree(staging);
+        try (cleanup) {
+            Files.createDirectories(staging);
+            List<Path> files = writeDataFiles(staging, experiments, failingSets, lineageDeltas);
+            CampaignResult newResult = result.get();
+            Path resultFile = staging.resolve(CampaignDirectory.RESULT_FILE);
+            VersionedJson.writeDocument(resultFile, newResult);
+            files.add(resultFile);
+            removeStoredResult(newResult);
+            for (Path file : files) {
+                SyncedFiles.moveFile(file, path.resolve(file.getFileName()));
+            }
         } catch (IOException e) {
-            throw new InputException(resultFile + ": cannot replace the file: " + e, e);
+            throw AtomicFiles.createWriteError(path, e);
         }
-        VersionedJson.writeLines(path.resolve(CampaignDirectory.EXPERIMENTS_FILE), experiments);
-        SetDiagramFile.write(path.resolve(CampaignDirectory.SET_DIAGRAM_FILE), failingSets);
-        List<String> verifiedNames = new ArrayList<>(CampaignDirectory.VERIFIED_FILES);
+    }
+
+    private List<Path> writeDataFiles(
+            Path staging,
+            Stream<ExperimentRecord> experiments,
+            FailingSetDiagram failingSets,
+            List<ByteString> lineageDeltas) {
+        Path experimentsFile = staging.resolve(CampaignDirectory.EXPERIMENTS_FILE);
+        Path diagramFile = staging.resolve(CampaignDirectory.SET_DIAGRAM_FILE);
+        Path lineageFile = staging.resolve(CampaignDirectory.LINEAGE_FILE);
+        VersionedJson.writeLines(experimentsFile, experiments);
+        SetDiagramFile.write(diagramFile, failingSets);
+        LineageFile.write(lineageFile, lineageDeltas);
+        List<Path> files = new ArrayList<>(List.of(experimentsFile, diagramFile, lineageFile));
         if (SetListFile.isSmall(failingSets)) {
-            SetListFile.write(path.resolve(CampaignDirectory.SET_LIST_FILE), failingSets);
-            verifiedNames.add(CampaignDirectory.SET_LIST_FILE);
+            Path listFile = staging.resolve(CampaignDirectory.SET_LIST_FILE);
+            SetListFile.write(listFile, failingSets);
+            files.add(listFile);
         }
-        LineageFile.write(path.resolve(CampaignDirectory.LINEAGE_FILE), lineageDeltas);
-        ChecksumFile.writeChecksums(path, verifiedNames);
-        VersionedJson.writeDocument(resultFile, result.get());
+        ChecksumFile.writeChecksums(
+                staging,
+                Stream.concat(files.stream(), Stream.of(path.resolve(CampaignDirectory.MANIFEST_FILE)))
+                        .toList());
+        files.add(staging.resolve(CampaignDirectory.CHECKSUMS_FILE));
+        return files;
+    }
+
+    private void removeStoredResult(CampaignResult newResult) throws IOException {
+        CampaignDirectory directory = getDirectory();
+        if (directory.hasResult() && !isContinuation(directory.readResult(), newResult)) {
+            ArchiveMove.RESULT.moveFiles(path, null);
+        }
+        for (String name : CampaignDirectory.ANSWER_FILES) {
+            Files.deleteIfExists(path.resolve(name));
+        }
+        SyncedFiles.syncFile(path);
+    }
+
+    /**
+     * Returns whether {@code next} holds all that {@code stored} does. It may not if it comes from another log: that of
+     * the other of the embedded and the cluster mode, a new one, or one restored from a backup.
+     */
+    private static boolean isContinuation(CampaignResult stored, CampaignResult next) {
+        Set<String> findingIds = next.findings().stream().map(FindingRecord::id).collect(Collectors.toSet());
+        return (stored.experimentCount() == 0 || stored.startedAt().equals(next.startedAt()))
+                && stored.experimentCount() <= next.experimentCount()
+                && stored.findings().stream().allMatch(finding -> findingIds.contains(finding.id()));
     }
 
     /** Replaces {@code result.json} atomically, and keeps the other files. */

@@ -18,11 +18,11 @@ import org.ldfi.model.InputException;
  * @param crc32c the checksum of each file, in hexadecimal, by file name
  */
 record ChecksumFile(Map<String, String> crc32c) {
-    private static final String FILE_NAME = "checksums.json";
+    private static final String FILE_NAME = CampaignDirectory.CHECKSUMS_FILE;
 
-    static void writeChecksums(Path directory, List<String> names) {
+    static void writeChecksums(Path directory, List<Path> files) {
         Map<String, String> checksums = new TreeMap<>();
-        names.forEach(name -> checksums.put(name, computeChecksum(directory.resolve(name))));
+        files.forEach(file -> checksums.put(file.getFileName().toString(), computeChecksum(file)));
         VersionedJson.writeDocument(directory.resolve(FILE_NAME), new ChecksumFile(checksums));
     }
 

@@ -1,10 +1,13 @@
 package org.ldfi.report.store;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.ldfi.files.Checksums;
 import org.ldfi.model.InputException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -18,16 +21,21 @@ import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.node.ObjectNode;
 
-/** JSON documents that start with {@code format_version}, and JSON Lines files whose first line holds it. */
+/**
+ * JSON documents that start with {@code format_version} and end with {@code checksum}, and JSON Lines files whose first
+ * line holds the version. The documents of releases before 0.4.0 have no checksum.
+ */
 public final class VersionedJson {
     static final int FORMAT_VERSION = 1;
 
     private static final String VERSION_KEY = "format_version";
+    private static final String CHECKSUM_KEY = "checksum";
 
     private VersionedJson() {}
 
     public static void writeDocument(Path file, Object value) {
         ObjectNode document = createHeader().setAll(StoreJson.MAPPER.<ObjectNode>valueToTree(value));
+        document.put(CHECKSUM_KEY, computeChecksum(document));
         DefaultPrettyPrinter printer = new DefaultPrettyPrinter(Separators.createDefaultInstance()
                 .withObjectNameValueSpacing(Separators.Spacing.AFTER)
                 .withArrayEmptySeparator("")
@@ -43,6 +51,11 @@ public final class VersionedJson {
         try {
             JsonNode document = StoreJson.MAPPER.readTree(Files.readAllBytes(file));
             checkVersion(file, document.path(VERSION_KEY).asInt(0));
+            JsonNode checksum = ((ObjectNode) document).remove(CHECKSUM_KEY);
+            if (checksum != null && !computeChecksum(document).equals(checksum.asString(""))) {
+                throw new InputException(file + ": the file is damaged: its content does not match its " + CHECKSUM_KEY
+                        + "; restore it, or delete it and repeat the 'ldfi run' command");
+            }
             return StoreJson.MAPPER.treeToValue(document, type);
         } catch (IOException | JacksonException e) {
             throw createReadError(file, e);
@@ -98,6 +111,12 @@ public final class VersionedJson {
                     cause);
         }
         return new InputException(file + ": cannot read the file: " + cause, cause);
+    }
+
+    /** Covers the keys and values in their order, and not the white space. */
+    private static String computeChecksum(JsonNode document) {
+        return HexFormat.of()
+                .toHexDigits(Checksums.computeChecksum(ByteBuffer.wrap(StoreJson.MAPPER.writeValueAsBytes(document))));
     }
 
     private static ObjectNode createHeader() {

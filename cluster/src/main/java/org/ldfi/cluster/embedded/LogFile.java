@@ -23,7 +23,8 @@ import org.ldfi.model.InputException;
  * <p>After the signature, each record is its length, the checksum of its payload, the checksum of those two and of its
  * own file offset, and the payload. A record is synced before the next is written, so only the last can be torn: an
  * invalid record that a valid one follows is corruption. After each sync an empty record is written, which the next
- * record overwrites, so corruption of the last payload is detected too, also after a kill.
+ * record overwrites, so corruption of the last payload is detected too, also after a kill. A {@link SyncMark} shows
+ * damage that reaches the end of the file.
  */
 final class LogFile implements Closeable {
     private static final byte[] SIGNATURE = "ldfi log version 1\n".getBytes(StandardCharsets.US_ASCII);
@@ -32,11 +33,13 @@ final class LogFile implements Closeable {
 
     private final Path path;
     private final FileChannel channel;
+    private final SyncMark mark;
     private long endOffset;
 
-    private LogFile(Path path, FileChannel channel) {
+    private LogFile(Path path, FileChannel channel, SyncMark mark) {
         this.path = path;
         this.channel = channel;
+        this.mark = mark;
     }
 
     /**
@@ -45,16 +48,23 @@ final class LogFile implements Closeable {
      * @throws InputException if the file is corrupt; it is left unchanged
      */
     static LogFile open(Path path, Consumer<ByteString> consumer) throws IOException {
+        long syncedOffset = SyncMark.readOffset(path);
+        long fileSize = Files.exists(path) ? Files.size(path) : 0;
+        if (fileSize < syncedOffset) {
+            throw createCorruptionError(path, fileSize);
+        }
         FileChannel channel =
                 FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        Closeable resource = channel;
         try {
-            LogFile file = new LogFile(path, channel);
+            LogFile file = new LogFile(path, channel, new SyncMark(path));
+            resource = file;
             file.checkSignature();
-            file.recoverRecords(consumer);
+            file.recoverRecords(syncedOffset, consumer);
             file.writeEndRecord();
             return file;
         } catch (IOException | RuntimeException exception) {
-            channel.close();
+            resource.close();
             throw exception;
         }
     }
@@ -63,6 +73,7 @@ final class LogFile implements Closeable {
     void appendRecord(ByteString payload) throws IOException {
         writeSynced(encodeRecord(payload), endOffset);
         endOffset += HEADER_BYTES + payload.size();
+        mark.writeOffset(endOffset);
         writeEndRecord();
     }
 
@@ -83,7 +94,8 @@ final class LogFile implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (channel) {
+        try (mark;
+                channel) {
             channel.force(false);
         }
     }
@@ -109,7 +121,7 @@ final class LogFile implements Closeable {
         }
     }
 
-    private void recoverRecords(Consumer<ByteString> consumer) throws IOException {
+    private void recoverRecords(long syncedOffset, Consumer<ByteString> consumer) throws IOException {
         // A killed process may have written a record without syncing it.
         channel.force(false);
         long fileSize = channel.size();
@@ -117,9 +129,8 @@ final class LogFile implements Closeable {
         while (endOffset < fileSize) {
             ByteString payload = readRecord(endOffset, fileSize);
             if (payload == null) {
-                if (hasHeaderAfter(endOffset, fileSize)) {
-                    throw new InputException(path + ": the record at byte " + endOffset
-                            + " is corrupt; restore the file or use a new output directory");
+                if (endOffset < syncedOffset || hasHeaderAfter(endOffset, fileSize)) {
+                    throw createCorruptionError(path, endOffset);
                 }
                 channel.truncate(endOffset).force(true);
                 return;
@@ -129,6 +140,11 @@ final class LogFile implements Closeable {
             }
             endOffset += HEADER_BYTES + payload.size();
         }
+    }
+
+    private static InputException createCorruptionError(Path path, long offset) {
+        return new InputException(path + ": the record at byte " + offset
+                + " is corrupt; restore the file or use a new output directory");
     }
 
     private @Nullable ByteString readRecord(long offset, long fileSize) throws IOException {

@@ -26,7 +26,7 @@ class LogFileTest {
         byte[] bytes = writeLog();
         int previousCount = 0;
         for (int length = 0; length <= bytes.length; length++) {
-            Files.write(getPath(), Arrays.copyOf(bytes, length));
+            writeUnsyncedLog(Arrays.copyOf(bytes, length));
             List<String> recovered = new ArrayList<>();
             try (LogFile file = LogFile.open(getPath(), payload -> recovered.add(payload.toStringUtf8()))) {
                 file.appendRecord(ByteString.copyFromUtf8("new"));
@@ -49,7 +49,7 @@ class LogFileTest {
         for (int offset = startOffset; offset + 8 <= endOffset; offset++) {
             byte[] torn = Arrays.copyOf(bytes, endOffset);
             Arrays.fill(torn, offset, offset + 8, (byte) 0);
-            Files.write(getPath(), torn);
+            writeUnsyncedLog(torn);
 
             assertThat(readLog()).isEqualTo(PAYLOADS.subList(0, 2));
         }
@@ -81,6 +81,36 @@ class LogFileTest {
         Files.write(getPath(), bytes);
 
         assertThatThrownBy(this::readLog).hasMessageContaining("corrupt");
+    }
+
+    @Test
+    void syncedRecordsThatAreZeroedOrCutUpToTheEndAreReported() throws IOException {
+        byte[] bytes = writeLog();
+        for (int length = 0; length < bytes.length - HEADER_BYTES; length++) {
+            byte[] cut = Arrays.copyOf(bytes, length);
+            for (byte[] damaged : List.of(Arrays.copyOf(cut, bytes.length), cut)) {
+                Files.write(getPath(), damaged);
+
+                assertThatThrownBy(this::readLog).isInstanceOf(InputException.class);
+                assertThat(getPath()).hasBinaryContent(damaged);
+            }
+        }
+    }
+
+    @Test
+    void aTornRecordAfterTheSyncedOnesIsDropped() throws IOException {
+        byte[] bytes = writeLog();
+        byte[] torn = Arrays.copyOf(bytes, bytes.length + 40);
+        Arrays.fill(torn, bytes.length - HEADER_BYTES, torn.length, (byte) 7);
+        Files.write(getPath(), torn);
+
+        assertThat(readLog()).isEqualTo(PAYLOADS);
+    }
+
+    /** Writes what a crash leaves if no record is known to be synced. */
+    private void writeUnsyncedLog(byte[] bytes) throws IOException {
+        Files.write(getPath(), bytes);
+        Files.write(directory.resolve("log.synced"), new byte[0]);
     }
 
     private Path getPath() {
