@@ -6,11 +6,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -18,6 +21,7 @@ import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.files.SyncedFiles;
+import org.ldfi.model.RunNotes;
 import org.ldfi.report.text.Formats;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
@@ -141,7 +145,19 @@ final class ProvisionalCampaign {
                     .setVerdict(Verdict.VERDICT_INCOMPLETE)
                     .setStopReason(StopReason.STOP_REASON_MAX_DURATION);
         }
-        return result.addAllNotices(answers.listNotices()).build();
+        List<String> notices = Stream.concat(result.getNoticesList().stream(), answers.listNotices().stream())
+                .distinct()
+                .sorted(Comparator.comparing(notice -> !notice.startsWith(RunNotes.GAP_PREFIX)))
+                .toList();
+        // The search knows only the gaps that its answers carried, and not those that the wait has shown.
+        if (result.getSummary().getCompleteUpTo() > 0
+                && notices.stream().anyMatch(notice -> notice.startsWith(RunNotes.GAP_PREFIX))) {
+            result.getSummaryBuilder().setCompleteUpTo(0).setVerdict(Verdict.VERDICT_INCOMPLETE);
+            if (result.getSummary().getStopReason() == StopReason.STOP_REASON_COMPLETE) {
+                result.getSummaryBuilder().setStopReason(StopReason.STOP_REASON_UNTESTED);
+            }
+        }
+        return result.clearNotices().addAllNotices(notices).build();
     }
 
     /** The wait has a thread of its own, since stopping a service cannot be interrupted. */

@@ -56,7 +56,7 @@ enum ArchiveMove {
         Path manifestFile = directory.resolve(CampaignDirectory.MANIFEST_FILE);
         Path manifestCopy = staging.resolve(CampaignDirectory.MANIFEST_FILE);
         if (!Files.exists(manifestCopy)) {
-            SyncedFiles.writeFile(manifestCopy, output -> Files.copy(manifestFile, output));
+            AtomicFiles.write(manifestCopy, output -> Files.copy(manifestFile, output));
         }
         if (newManifest != null) {
             VersionedJson.writeDocument(manifestFile, newManifest);

@@ -11,6 +11,7 @@ public final class AtomicFiles {
 
     public static void write(Path file, SyncedFiles.ContentWriter content) {
         try {
+            SyncedFiles.deleteTemporaryFiles(file);
             SyncedFiles.writeFile(file, content);
         } catch (IOException e) {
             throw createWriteError(file, e);

@@ -21,9 +21,6 @@ import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** Exclusive write access to a campaign's output directory, until it is closed or the process ends. */
 public final class CampaignDirectoryWriter implements AutoCloseable {
-    /** What a crash before the manifest's rename can leave in a new directory. */
-    private static final Set<String> OWN_FILES =
-            Set.of(DirectoryLock.FILE_NAME, CampaignDirectory.MANIFEST_FILE + SyncedFiles.TEMPORARY_SUFFIX);
 
     /** Holds a new result until all its files are written. */
     private static final String STAGING_DIRECTORY = "new-result.tmp";
@@ -206,10 +203,12 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
             if (!Files.isDirectory(path)) {
                 throw new InputException(path + ": not a directory; choose another --output");
             }
+            // A crash before the manifest's rename leaves the lock and a temporary file.
             try (Stream<Path> entries = Files.list(path)) {
                 Optional<String> unrelatedName = entries.map(
                                 entry -> entry.getFileName().toString())
-                        .filter(name -> !OWN_FILES.contains(name))
+                        .filter(name -> !name.equals(DirectoryLock.FILE_NAME)
+                                && !SyncedFiles.isTemporaryName(name, CampaignDirectory.MANIFEST_FILE))
                         .findFirst();
                 if (unrelatedName.isPresent()) {
                     throw new InputException(path + ": the directory holds unrelated files, such as "
