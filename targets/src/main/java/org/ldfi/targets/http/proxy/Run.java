@@ -243,6 +243,23 @@ public final class Run {
         return closers;
     }
 
+    /**
+     * Returns true for the ids whose requests are no late work: the client's steps, and the attempts on crashed instances.
+     * Returns false for their other children, since B3 also passes the id of a grandparent on.
+     */
+    synchronized Map<String, Boolean> classifyParents() {
+        Map<String, Boolean> isEndedById = new HashMap<>();
+        isReceivedByStepId.keySet().forEach(stepId -> isEndedById.put(stepId, true));
+        log.clientAttempts.forEach(attempt -> isEndedById.put(attempt.id, false));
+        for (Attempt attempt : attemptsById.values()) {
+            if (crashedInstances.contains(attempt.position.instance())) {
+                isEndedById.put(attempt.id, true);
+                attempt.children.forEach(child -> isEndedById.putIfAbsent(child.id, false));
+            }
+        }
+        return isEndedById;
+    }
+
     synchronized boolean hasWorkingHandler() {
         return attemptsById.values().stream().anyMatch(Attempt::isHandlerWorking);
     }

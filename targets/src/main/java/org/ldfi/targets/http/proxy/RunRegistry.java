@@ -4,9 +4,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,7 @@ public final class RunRegistry {
     private final List<InstanceProxy> instances = new CopyOnWriteArrayList<>();
     private final Map<String, ProxyProblem> problemsByInstance = new TreeMap<>();
     private final List<LateCall> lateCalls = new ArrayList<>();
+    private final Set<String> recoveredRunIds = new HashSet<>();
     private final Map<String, IdleCommand> idleCommandsByText = new LinkedHashMap<>();
     private final AbortedHandshakes abortedHandshakes = new AbortedHandshakes();
     private final List<Runnable> beginListeners = new CopyOnWriteArrayList<>();
@@ -42,7 +46,8 @@ public final class RunRegistry {
     private long outsideCommandCount;
     private boolean hasRecoveryCall;
 
-    private record RemovedRun(String id, FaultSet faults, long lastEventNanos, boolean wasIdle) {}
+    private record RemovedRun(
+            String id, FaultSet faults, long lastEventNanos, boolean wasIdle, Map<String, Boolean> isEndedByParentId) {}
 
     /** Returns whether a run under {@code faults} has effects, or makes calls, that carry no trace id. */
     public boolean requiresExclusiveRun(FaultSet faults) {
@@ -100,8 +105,8 @@ public final class RunRegistry {
         synchronized (this) {
             String key = TraceContext.toKey(run.getTraceId());
             if (runsByKey.remove(key, run)) {
-                RemovedRun removed =
-                        new RemovedRun(run.getId(), run.plan.faults(), run.getLastEventNanos(), run.isIdle());
+                RemovedRun removed = new RemovedRun(
+                        run.getId(), run.plan.faults(), run.getLastEventNanos(), run.isIdle(), run.classifyParents());
                 rememberTrace(removedRuns, key, removed);
             }
             if (run.equals(exclusiveRun)) {
@@ -142,6 +147,20 @@ public final class RunRegistry {
      */
     public synchronized boolean hasRecoveryCall() {
         return hasRecoveryCall;
+    }
+
+    /** Returns the runs with a lasting fault that a call has followed since the last poll. The proxy forwarded that call. */
+    public synchronized Set<String> pollRecoveredRunIds() {
+        Set<String> runIds = Set.copyOf(recoveredRunIds);
+        recoveredRunIds.clear();
+        return runIds;
+    }
+
+    /** Returns whether one of {@code faults} lasts until its run is removed. Its end may cause calls, such as a resend. */
+    public boolean hasLastingFault(FaultSet faults) {
+        return faults.countCrashes() > 0
+                || !faults.collectSubjects(FaultKind.PARTITION).isEmpty()
+                || hasTcpFault(faults);
     }
 
     public boolean hasTcpFault(FaultSet faults) {
@@ -246,9 +265,18 @@ public final class RunRegistry {
         }
         for (TraceContext context : contexts) {
             RemovedRun run = removedRuns.get(context.getKey());
-            if (run != null && hasTcpFault(run.faults())) {
+            if (run != null
+                    && context.listParentIds()
+                            .map(run.isEndedByParentId()::get)
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElse(false)) {
+                return Decision.REJECT;
+            }
+            if (run != null && hasLastingFault(run.faults())) {
                 // A rejection would keep a queue's consumer retrying during later runs.
                 hasRecoveryCall = true;
+                recoveredRunIds.add(run.id());
                 return Decision.PASS_THROUGH;
             }
             if (run != null) {
