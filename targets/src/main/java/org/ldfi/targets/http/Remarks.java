@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.RunNotes.Remark;
 import org.ldfi.targets.http.ServicesFile.Service;
-import org.ldfi.targets.http.proxy.Run;
 
 /** The statements that qualify a verdict on real services. They travel with the answer to the run without faults. */
 final class Remarks {
@@ -81,14 +80,7 @@ final class Remarks {
     static List<Remark> listCommandRemarks(TestBed bed) {
         Stream<String> background = bed.names.listBackgroundCommands().stream()
                 .map(name -> "the " + name + " commands that also arrive without any request got no faults");
-        Stream<String> unnumbered = bed.executor.listUnnumberedCommands().stream()
-                .map(name -> bed.names.isOrdered(name) && !name.endsWith(".tcp")
-                        ? "only the first " + Run.MAX_NUMBERED_COMMAND_COUNT + " " + name
-                                + " commands of a run got faults"
-                        : "only the first " + name
-                                + " command of a run and its retries got faults, since the others have no known order");
-
-        return Stream.of(background, unnumbered, bed.names.describeUntestedCalls().stream())
+        return Stream.of(background, bed.names.describeUntestedCalls().stream())
                 .flatMap(Function.identity())
                 .map(Remarks::createRemark)
                 .toList();
