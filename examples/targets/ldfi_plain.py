@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from ldfi_target import Encoder, Span, digest_sources
+from ldfi_target import Encoder, Span, identify_build
 
 LATENCY_MS = 1
 Json = dict[str, Any]
@@ -196,7 +196,7 @@ def serve_handlers(
     handlers: dict[str, Callable[[Context], str]], version: str | None = None, promises: Promises | None = None
 ) -> None:
     """Answers experiments and probes until the input ends. `handlers["client"]` returns "pass" for a good run."""
-    version = version or digest_sources()
+    build = identify_build(version)
 
     def answer_invocation(message: Json) -> Json:
         true_tests = frozenset(message["true_tests"]) if "true_tests" in message else None
@@ -206,7 +206,7 @@ def serve_handlers(
         root = run_invocation(invocation, request)
         encoder = Encoder()
         spans = [encoder.encode_span(span, parent) for span, parent in root.walk_tree()]
-        return {"outcome": "pass" if root.result == "pass" else "fail", "version": version, "spans": spans}
+        return {"outcome": "pass" if root.result == "pass" else "fail", **build, "spans": spans}
 
     declarations: Json = {"probes": True}
     if promises is not None:
@@ -218,4 +218,4 @@ def serve_handlers(
             answer = {"traces": [answer_invocation(invocation) for (invocation,) in message["sessions"]]}
         else:
             answer = answer_invocation(message) | declarations
-        print(json.dumps({"id": message["id"], **answer}), flush=True)
+        print(json.dumps({"id": message["id"], **build, **answer}), flush=True)

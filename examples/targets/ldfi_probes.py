@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
-from ldfi_target import Encoder, Span
+from ldfi_target import Encoder, Span, identify_build
 
 LATENCY_MS = 1
 CLIENT = ""
@@ -113,6 +113,7 @@ def trace_run(handlers: dict[str, Handler], message: dict[str, Any], version: st
 
 def serve_handlers(handlers: dict[str, Handler], version: str, offers_probes: bool) -> None:
     """Answers experiments and probes until the input ends. `handlers` has an entry for each `input` and for CLIENT."""
+    build = identify_build(version)
     for line in sys.stdin:
         message = json.loads(line)
         answer: dict[str, Any]
@@ -121,4 +122,4 @@ def serve_handlers(handlers: dict[str, Handler], version: str, offers_probes: bo
             answer = {"traces": [trace_run(handlers, session[0], version) for session in message["sessions"]]}
         else:
             answer = {**trace_run(handlers, message, version), "structured_probes": offers_probes}
-        print(json.dumps({"id": message["id"], **answer}), flush=True)
+        print(json.dumps({"id": message["id"], **build, **answer}), flush=True)

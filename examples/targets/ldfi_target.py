@@ -1,6 +1,8 @@
 """Building blocks for a target that speaks ldfi's target protocol (docs/targets.md)."""
 
+import ast
 import hashlib
+import importlib.util
 import json
 import sys
 from collections.abc import Callable, Iterator
@@ -70,16 +72,61 @@ class Encoder:
         return encoded
 
 
-def digest_sources() -> str:
-    """Returns a version that changes with the arguments, and with every loaded module outside the standard library."""
-    digest = hashlib.sha256(json.dumps(sys.argv[1:]).encode())
-    for name, module in sorted(sys.modules.items()):
+def list_loaded_sources() -> Iterator[Path]:
+    """Yields the files of the loaded modules outside the standard library."""
+    for name, module in list(sys.modules.items()):
         path = getattr(module, "__file__", None)
         # A machine's own start-up hooks would give each worker another version.
         is_hook = name.endswith("customize") or (name.startswith("_") and name != "__main__")
-        if path and not is_hook and name.partition(".")[0] not in sys.stdlib_module_names and Path(path).is_file():
-            digest.update(Path(path).read_bytes())
-    return digest.hexdigest()[:12]
+        if path and not is_hook and name.partition(".")[0] not in sys.stdlib_module_names:
+            yield Path(path)
+
+
+def is_installed(source: Path) -> bool:
+    return not {"site-packages", "dist-packages"}.isdisjoint(source.parts)
+
+
+def list_imported_paths(source: Path) -> Iterator[Path]:
+    """Yields the file or directory of each module or package that `source` imports anywhere, without running any."""
+    try:
+        nodes = list(ast.walk(ast.parse(source.read_bytes())))
+    except (SyntaxError, ValueError):
+        return  # A compiled module, or a file that cannot run.
+    names = [alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names]
+    for node in nodes:
+        if isinstance(node, ast.ImportFrom) and 0 < node.level < len(source.parents):
+            yield source.parents[node.level - 1]
+        elif isinstance(node, ast.ImportFrom) and node.module:
+            names.append(node.module)
+    for name in {name.partition(".")[0] for name in names} - sys.stdlib_module_names:
+        spec = getattr(sys.modules[name], "__spec__", None) if name in sys.modules else importlib.util.find_spec(name)
+        if spec:
+            yield from map(Path, filter(None, [spec.origin, *(spec.submodule_search_locations or ())]))
+
+
+def digest_sources() -> str:
+    """Returns a digest of the loaded modules, and of the modules that the target's own code may import later."""
+    visited: set[Path] = set()
+    pending = list(list_loaded_sources())
+    while pending:
+        path = pending.pop().resolve()
+        if path not in visited:
+            visited.add(path)
+            if path.is_dir():
+                pending += path.rglob("*.py")
+            elif path.is_file() and not is_installed(path):
+                pending += list_imported_paths(path)
+    return digest_texts(sorted(hashlib.sha256(path.read_bytes()).hexdigest() for path in visited if path.is_file()))
+
+
+def digest_texts(texts: list[str]) -> str:
+    return hashlib.sha256(json.dumps(texts).encode()).hexdigest()[:12]
+
+
+def identify_build(version: str | None) -> dict[str, str]:
+    """Returns the fields of an answer that identify the build. A given `version` may be a constant."""
+    digest = digest_sources()
+    return {"version": version or digest_texts([digest, *sys.argv[1:]]), "source_digest": digest}
 
 
 def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str | None = None) -> None:
@@ -87,7 +134,7 @@ def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str
 
     The root's result is "pass", or the reason for the failure.
     """
-    version = version or digest_sources()
+    build = identify_build(version)
     for line in sys.stdin:
         message = json.loads(line)
         root = run_experiment(Experiment(message["seed"], message["request"], frozenset(message["faults"])))
@@ -96,7 +143,7 @@ def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str
             "id": message["id"],
             "outcome": "pass" if root.result == "pass" else "fail",
             "reason": None if root.result == "pass" else root.result,
-            "version": version,
+            **build,
             "structured": True,
             "attributes_traced": True,
             "spans": [encoder.encode_span(span, parent) for span, parent in root.walk_tree()],

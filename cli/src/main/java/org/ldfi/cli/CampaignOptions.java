@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
 
 /** The options that define a campaign, apart from its target and requests. */
 final class CampaignOptions {
+    /** One solver job draws all the audited sets, and holds them in its answer. */
+    private static final int MAX_AUDIT_COUNT = 1_000_000;
+
     private static final int MAX_FAULT_COUNT = 64;
     private static final int MAX_WORKER_COUNT = 4096;
 
@@ -113,7 +116,7 @@ final class CampaignOptions {
     SearchOptions toSearchOptions(OfferedKinds offered, List<Request> requests, int searchWorkerCount) {
         checkRange("--max-faults", maxFaults, 0, MAX_FAULT_COUNT);
         checkRange("--confirm", confirmCount, 1, Integer.MAX_VALUE);
-        checkRange("--audit", auditCount, 0, Integer.MAX_VALUE);
+        checkRange("--audit", auditCount, 0, MAX_AUDIT_COUNT);
         if (seeds.isEmpty() || faultKinds.isEmpty()) {
             throw new InputException((seeds.isEmpty() ? "--seed" : "--fault-kinds") + " has no value");
         }

@@ -10,11 +10,14 @@ import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.TargetRegistry;
+import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignManifest;
 import org.ldfi.report.text.Formats;
 import org.ldfi.targets.TargetSpec;
@@ -61,8 +64,39 @@ final class ClusterConnection implements AutoCloseable {
     }
 
     boolean hasCampaign(String submissionKey) {
+        return findCampaign(submissionKey).isPresent();
+    }
+
+    private Optional<CampaignSummary> findCampaign(String submissionKey) {
         return client.listCampaigns().stream()
-                .anyMatch(summary -> summary.getSubmissionKey().equals(submissionKey));
+                .filter(summary -> summary.getSubmissionKey().equals(submissionKey))
+                .findFirst();
+    }
+
+    /**
+     * Refuses to resume an ended campaign on a command or services, unless the workers will compare their present build
+     * with that of its results: it needs a version, and experiments that are still to run.
+     *
+     * @param option the option that names the campaign
+     */
+    void checkResumable(CampaignDefinition definition, String option) {
+        if (Manifests.isPinnedByContent(findSpecification(definition.getTarget()))) {
+            return;
+        }
+        findCampaign(definition.getSubmissionKey()).ifPresent(summary -> {
+            boolean isFinished = summary.getStopReason() == StopReason.STOP_REASON_COMPLETE;
+            if (isFinished
+                    || (summary.getStopReason() != StopReason.STOP_REASON_NONE
+                            && summary.getExperimentCount() > 0
+                            && summary.getTargetVersion().isEmpty())) {
+                throw new InputException("campaign " + summary.getCampaignId()
+                        + (isFinished ? " has finished" : " has ended, its target reports no version or build_id,")
+                        + " and the target may have changed since; choose another " + option
+                        + ", or read its result with: "
+                        + Formats.getProgramName() + " export " + summary.getCampaignId() + " --cluster "
+                        + Formats.quotePath(directory));
+            }
+        });
     }
 
     /** Returns the registered target {@code name}, if this machine's copy of the cluster directory has it. */
@@ -72,14 +106,16 @@ final class ClusterConnection implements AutoCloseable {
 
     /** Returns the manifest of {@code definition}, with a registered target's specification so that replay works. */
     CampaignManifest createManifest(CampaignDefinition definition) {
-        PinnedTarget target = definition.getTarget();
-        String specification = target.getSpecification().isEmpty()
+        return Manifests.createManifest(definition, findSpecification(definition.getTarget()));
+    }
+
+    private String findSpecification(PinnedTarget target) {
+        return target.getSpecification().isEmpty()
                 ? findRegisteredSpec(target.getName())
                         .filter(spec -> spec.computeDigest().equals(target.getDigest()))
                         .map(TargetSpec::toJson)
                         .orElse("")
                 : target.getSpecification();
-        return Manifests.createManifest(definition, specification);
     }
 
     /** Shows a campaign's progress until it ends, however long the cluster is without a leader. */

@@ -92,12 +92,6 @@ final class ProvisionalCampaign {
         discardState(stateDirectory);
     }
 
-    /** Returns why the finished search in {@code stateDirectory} says nothing about the present code, or null. */
-    @Nullable
-    String findCodeChange(Path stateDirectory) {
-        return answers == null ? null : answers.beginSearch(stateDirectory, true);
-    }
-
     /** Returns the time to keep for {@link #confirmStatus}: one window, and another for the runs that it repeats. */
     Duration getConfirmationTime() {
         return answers == null ? Duration.ZERO : answers.getLateWindow().multipliedBy(2);

@@ -15,10 +15,6 @@ final class RequestsOption {
             description = "Sampled requests, as JSON Lines of attribute objects. Replaces the mesh's requests.")
     private @Nullable Path file;
 
-    boolean isGiven() {
-        return file != null;
-    }
-
     List<Request> readRequests(List<Request> targetRequests) {
         return file == null ? targetRequests : RequestsFile.read(file);
     }

@@ -3,8 +3,11 @@ package org.ldfi.cli;
 import static org.ldfi.campaign.proto.StopReason.STOP_REASON_MIXED_VERSIONS;
 
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.TargetProvider;
@@ -15,9 +18,9 @@ import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.cli.report.ReportOptions;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.model.InputException;
+import org.ldfi.model.Target;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
-import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.text.Formats;
 import org.ldfi.targets.TargetFactory;
@@ -75,27 +78,17 @@ final class RunCommand extends Subcommand {
 
                 Path stateDirectory = directory.getPath().resolve(CampaignDirectory.STATE_DIRECTORY);
                 CampaignSize probe = submission.probe();
-                if (spec instanceof TargetSpec.Command command) {
-                    new CommandPin(
-                                    command,
-                                    probe == null ? null : probe.evidence().version())
-                            .prepareDirectory(writer, stateDirectory, hasCompleteResult(directory), getErr());
-                } else if (spec.runsCommands() && directory.hasResult()) {
-                    checkTargetIsUnchanged(directory, probe);
-                }
+                String version = probe == null ? null : probe.evidence().version();
+                Optional<BuildPin> pin = factory.getBuildWatch().map(watch -> new BuildPin(spec, watch, version));
+                pin.ifPresent(build -> build.prepareDirectory(writer, stateDirectory, getErr()));
                 if (hasCompleteResult(directory)) {
-                    String change = provisional.findCodeChange(stateDirectory);
-                    if (change != null) {
-                        throw new InputException(directory.getPath() + ": the directory holds a finished campaign, but "
-                                + change + "; choose another --output");
-                    }
                     return publishStoredResult(directory);
                 }
 
                 deadline.reserveConfirmationTime(provisional.getConfirmationTime());
                 // The reports then take a slow target's traces from the campaign, and run nothing again.
-                TargetProvider.Factory targets =
-                        spec.runsCommands() ? reportOptions.attachFactory(factory)::get : factory::openTarget;
+                TargetProvider.Factory targets = new LocalTargets(
+                        factory, spec.runsCommands() ? reportOptions.attachFactory(factory) : factory::openTarget);
                 InterruptNotice notice = new InterruptNotice(
                         describeResumption(writer)
                                 + (spec instanceof TargetSpec.HttpServices
@@ -104,6 +97,7 @@ final class RunCommand extends Subcommand {
                         getErr());
                 try (notice) {
                     return provisional.repeatSearch(stateDirectory, () -> {
+                        pin.ifPresent(build -> build.writePin(stateDirectory));
                         try (EmbeddedCluster cluster =
                                 EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> targets)) {
                             exportFromEmbedded(
@@ -148,8 +142,10 @@ final class RunCommand extends Subcommand {
                     getErr());
             try (CampaignDirectoryWriter writer = outputOptions.openWriter(cluster.createManifest(definition))) {
                 if (!Manifests.isPinnedByContent(writer.getManifest().targetSpec())
-                        && writer.getDirectory().hasResult()) {
-                    checkTargetIsUnchanged(writer.getDirectory(), null);
+                        && hasCompleteResult(writer.getDirectory())) {
+                    throw new InputException(
+                            writer.getDirectory().getPath() + ": the directory holds a finished campaign, and"
+                                    + " the target may have changed since; choose another --output");
                 }
                 OutageResult outageResult = new OutageResult(definition, directory, writer);
                 try {
@@ -191,6 +187,7 @@ final class RunCommand extends Subcommand {
             RunDeadline deadline,
             OutageResult outageResult) {
         CampaignClient client = cluster.getClient();
+        cluster.checkResumable(definition, "--output");
         long campaignId = submitCampaign(client, definition, writer);
         Consumer<CampaignStatus> recorder = outageResult::recordStatus;
         InterruptNotice notice = new InterruptNotice(
@@ -248,18 +245,16 @@ final class RunCommand extends Subcommand {
         }
     }
 
-    /** The code behind a command can change, and the stored verdict of its old code must not pass for a new one. */
-    private static void checkTargetIsUnchanged(CampaignDirectory directory, @Nullable CampaignSize probe) {
-        CampaignResult result = directory.readResult();
-        String pinnedVersion = result.scope().targetVersion();
-        String version = probe == null ? null : probe.evidence().version();
-        if (pinnedVersion != null && version != null && !version.equals(pinnedVersion)) {
-            throw new InputException(directory.getPath() + ": the directory holds a campaign on target version '"
-                    + pinnedVersion + "', but the target now reports '" + version + "'; choose another --output");
+    /** The targets of an embedded run. Closing them leaves {@code factory} open, for the reports. */
+    private record LocalTargets(TargetFactory factory, Supplier<Target> opener) implements TargetProvider.Factory {
+        @Override
+        public Target openTarget() {
+            return opener.get();
         }
-        if (result.stopReason() == StopReason.COMPLETE && (pinnedVersion == null || version == null)) {
-            throw new InputException(directory.getPath() + ": the directory holds a finished campaign, and no version"
-                    + " shows that the target is unchanged since then; choose another --output");
+
+        @Override
+        public Map<String, String> checkBuild(boolean isUnversioned) {
+            return factory.checkBuild(isUnversioned);
         }
     }
 }

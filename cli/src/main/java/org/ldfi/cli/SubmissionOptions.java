@@ -115,12 +115,12 @@ final class SubmissionOptions {
         }
         PinnedTarget.Builder target = PinnedTarget.newBuilder().setName(registeredName);
         Optional<TargetSpec> spec = cluster.findRegisteredSpec(registeredName);
+        // Only a command has the same requests and fault kinds whatever its registration says.
         if (spec.isEmpty()
-                && !requestsOption.isGiven()
                 && !CommandAdvertiser.isAdvertised(cluster.getClient().getClusterStatus(), registeredName)) {
-            throw new InputException(
-                    "target '" + registeredName
-                            + "' is not registered in this machine's cluster directory, or as a command on a live worker; register it here or give its --requests");
+            throw new InputException("target '" + registeredName
+                    + "' is not registered in this machine's cluster directory, or as a command on a live worker; register it here, or copy its targets/"
+                    + registeredName + ".json from a worker");
         }
         spec.ifPresent(registered -> target.setDigest(registered.computeDigest()));
         List<Request> requests = spec.map(SubmissionOptions::readListedRequests).orElse(List.of(Request.EMPTY));

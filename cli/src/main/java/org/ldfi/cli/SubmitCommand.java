@@ -47,6 +47,9 @@ final class SubmitCommand extends Subcommand {
                 definition =
                         definition.toBuilder().setSubmissionKey(submissionKey).build();
             }
+            if (resumes) {
+                cluster.checkResumable(definition, "--key");
+            }
             SubmitReply reply = resumes
                     ? cluster.getClient().submitOrResume(definition)
                     : cluster.getClient().submitCampaign(definition);

@@ -1,5 +1,6 @@
 package org.ldfi.campaign;
 
+import java.util.Map;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
@@ -19,6 +20,16 @@ public interface TargetProvider {
     interface Factory extends AutoCloseable {
         /** Returns an instance that has run nothing. The caller closes it. */
         Target openTarget() throws TargetException;
+
+        /**
+         * Returns checksums, by name, of the build that has just run an experiment.
+         *
+         * @param isUnversioned whether the experiment has shown that the target reports no version
+         * @throws org.ldfi.model.BuildChangedException if this factory's earlier experiments ran on another build
+         */
+        default Map<String, String> checkBuild(boolean isUnversioned) {
+            return Map.of();
+        }
 
         @Override
         default void close() {}

@@ -65,6 +65,20 @@ public record Evidence(
         return notes != null;
     }
 
+    /** Returns this trace with the given values where it has none of its own. */
+    public Evidence withDefaults(@Nullable String defaultVersion, @Nullable String defaultNondeterminism) {
+        return new Evidence(
+                passed,
+                reason,
+                version == null ? defaultVersion : version,
+                structured,
+                attributesTraced,
+                spans,
+                nondeterminism == null ? defaultNondeterminism : nondeterminism,
+                notes,
+                promises);
+    }
+
     public Evidence withPromises(Promises newPromises) {
         return new Evidence(
                 passed, reason, version, structured, attributesTraced, spans, nondeterminism, notes, newPromises);

@@ -1,5 +1,7 @@
 package org.ldfi.solver;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
@@ -11,6 +13,9 @@ import org.ldfi.model.Outcome;
  */
 public final class DeterminismCheck {
     private final ExperimentTable experiments;
+    /** The experiments that have run in place of a probe. */
+    private final Map<Experiment, Judgement> wholeRunJudgements = new HashMap<>();
+
     private @Nullable String targetVersion;
     private @Nullable String disagreement;
 
@@ -26,7 +31,22 @@ public final class DeterminismCheck {
 
     /** Returns whether {@code judgement}, a result of {@code row}, agrees with the earlier results. */
     boolean checkResult(int row, Judgement judgement, boolean isInherited) {
-        String found = findDisagreement(row, judgement, isInherited);
+        return recordDisagreement(findDisagreement(row, judgement, isInherited));
+    }
+
+    /** Returns whether {@code run} agrees with the earlier results, and keeps it for the later ones. */
+    boolean checkWholeRun(TaskResult.WholeRun run) {
+        Judgement earlierRun = wholeRunJudgements.putIfAbsent(run.experiment(), run.judgement());
+        Judgement first = earlierRun == null ? experiments.findJudgement(run.experiment()) : earlierRun;
+        return recordDisagreement(findConflict(run.experiment(), first, run.judgement()));
+    }
+
+    private static @Nullable String findConflict(Experiment experiment, @Nullable Judgement first, Judgement second) {
+        return first == null || first.agreesWith(second) ? null : describeConflict(experiment, first, second);
+    }
+
+    /** Returns whether none was {@code found}. */
+    private boolean recordDisagreement(@Nullable String found) {
         if (disagreement == null) {
             disagreement = found;
         }
@@ -47,6 +67,13 @@ public final class DeterminismCheck {
         } else if (judgement.targetVersion() != null && !targetVersion.equals(judgement.targetVersion())) {
             return "the target's version changed from '" + targetVersion + "' to '" + judgement.targetVersion()
                     + "' during the campaign";
+        }
+        if (!experiments.hasResult(row) && !wholeRunJudgements.isEmpty()) {
+            Experiment experiment = experiments.getExperiment(row);
+            String conflict = findConflict(experiment, wholeRunJudgements.get(experiment), judgement);
+            if (conflict != null) {
+                return conflict;
+            }
         }
         // A probe has no outcome. Its traces are compared with the lineage.
         if (!experiments.isCounted(row)

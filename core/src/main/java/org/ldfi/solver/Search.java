@@ -313,7 +313,8 @@ public final class Search {
         int row = tasks.getRow(taskId);
         Judgement judgement = ran.judgement();
         Task task = tasks.closeTask(taskId);
-        if (!determinismCheck.checkResult(row, judgement, false)) {
+        if (!determinismCheck.checkResult(row, judgement, false)
+                || (ran.wholeRun() != null && !determinismCheck.checkWholeRun(ran.wholeRun()))) {
             if (!experiments.isCounted(row)) {
                 experiments.recordResult(row, judgement, false);
             }

@@ -3,8 +3,10 @@ package org.ldfi.solver;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Cause;
@@ -112,15 +114,32 @@ public final class SearchWorker {
         if (traces.isEmpty() || traces.size() != probed.probe().sessions().size()) {
             return reduceTargetFailure(task.id(), "the probe has " + traces.size() + " traces", elapsedMs);
         }
+        String nondeterminism = traces.stream()
+                .map(Evidence::nondeterminism)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
         Judgement judgement =
-                new Judgement(Outcome.PASS, "", 0, null, traces.get(0).version());
+                new Judgement(Outcome.PASS, "", 0, null, traces.get(0).version(), nondeterminism, null);
         return new TaskResult.Ran(
                 task.id(),
                 judgement,
                 strategy.reduceProbe(task.experiment(), probed.probe(), traces),
                 elapsedMs,
                 null,
-                probed.planDigest());
+                probed.planDigest(),
+                judgeWholeRun(probed));
+    }
+
+    private TaskResult.@Nullable WholeRun judgeWholeRun(TargetAnswer.Probed probed) {
+        Experiment experiment = probed.probe().findWholeRun();
+        return experiment == null || experiment.faults().size() > options.maxFaults()
+                ? null
+                : new TaskResult.WholeRun(
+                        experiment,
+                        EvidenceChecker.checkEvidence(
+                                        experiment, probed.traces().get(0))
+                                .judgement());
     }
 
     private TaskResult.Ran reduceEvidence(Task.Run task, Evidence evidence, boolean offersProbes, long elapsedMs) {
@@ -132,7 +151,7 @@ public final class SearchWorker {
         TargetProfile profile = task.experiment().equals(options.createProfileRun())
                 ? TargetProfile.of(evidence, checked, offersProbes, options.filter())
                 : null;
-        return new TaskResult.Ran(task.id(), checked.judgement(), observation, elapsedMs, profile, 0);
+        return new TaskResult.Ran(task.id(), checked.judgement(), observation, elapsedMs, profile, 0, null);
     }
 
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */

@@ -133,6 +133,11 @@ public final class SolverCodec {
                     .setObservation(ran.observation())
                     .setElapsedMs(ran.elapsedMs())
                     .setPlanDigest(ran.planDigest()));
+            if (ran.wholeRun() != null) {
+                builder.getRanBuilder()
+                        .setWholeRun(encodeExperiment(ran.wholeRun().experiment()))
+                        .setWholeRunJudgement(encodeJudgement(ran.wholeRun().judgement()));
+            }
             if (ran.profile() != null) {
                 builder.getRanBuilder().setProfile(ran.profile().toMessage());
             }
@@ -153,7 +158,11 @@ public final class SolverCodec {
                 ran.getObservation(),
                 ran.getElapsedMs(),
                 ran.hasProfile() ? TargetProfile.fromMessage(ran.getProfile()) : null,
-                ran.getPlanDigest());
+                ran.getPlanDigest(),
+                ran.hasWholeRun()
+                        ? new TaskResult.WholeRun(
+                                decodeExperiment(ran.getWholeRun()), decodeJudgement(ran.getWholeRunJudgement()))
+                        : null);
     }
 
     public static ExperimentMessage encodeExperiment(Experiment experiment) {

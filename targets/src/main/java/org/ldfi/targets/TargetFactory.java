@@ -1,12 +1,14 @@
 package org.ldfi.targets;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.DoubleFunction;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
+import org.ldfi.targets.build.BuildWatch;
 
 /** A validated {@link TargetSpec}. It is thread-safe; close it after the targets that it opened. */
 public interface TargetFactory extends AutoCloseable {
@@ -39,6 +41,16 @@ public interface TargetFactory extends AutoCloseable {
     default Optional<String> describeTime(
             double experimentCount, double droppedShare, DoubleFunction<String> msFormatter) {
         return Optional.empty();
+    }
+
+    /** Returns the watch of a target whose specification does not determine its behaviour. */
+    default Optional<BuildWatch> getBuildWatch() {
+        return Optional.empty();
+    }
+
+    /** As {@link BuildWatch#checkBuild}. A target without a watch has no checksums. */
+    default Map<String, String> checkBuild(boolean isUnversioned) {
+        return getBuildWatch().map(watch -> watch.checkBuild(isUnversioned)).orElse(Map.of());
     }
 
     /** Throws an {@code InputException} if it is known without a run that {@code fault} is no injection point. */

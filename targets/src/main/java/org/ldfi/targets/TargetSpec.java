@@ -19,7 +19,7 @@ import org.ldfi.meshfile.TextFile;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.InputException;
 import org.ldfi.model.OfferedKinds;
-import org.ldfi.targets.external.ExternalTarget;
+import org.ldfi.targets.external.CommandFactory;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.HttpTargetFactory;
 import org.ldfi.targets.http.ServicesReader;
@@ -166,9 +166,8 @@ public sealed interface TargetSpec {
 
         @Override
         public TargetFactory createFactory() {
-            ShellCommand shellCommand = new ShellCommand(command, Path.of(workingDirectory));
-            shellCommand.checkExists();
-            return () -> new ExternalTarget(shellCommand, Duration.ofMillis(timeoutMs));
+            return new CommandFactory(
+                    new ShellCommand(command, Path.of(workingDirectory)), Duration.ofMillis(timeoutMs));
         }
 
         @Override

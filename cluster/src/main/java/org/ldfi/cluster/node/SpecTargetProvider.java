@@ -1,5 +1,7 @@
 package org.ldfi.cluster.node;
 
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.PinnedTarget;
@@ -48,13 +50,23 @@ public record SpecTargetProvider(Function<PinnedTarget, TargetSpec> resolver, Me
                 throw new InputException("target '%s' has digest %s on this worker, but the campaign pins %s"
                         .formatted(target.getName(), spec.computeDigest(), target.getDigest()));
             }
-            return new SpecFactory(meshHosts.createFactory(spec));
+            // Where the client could not pin the digest, the first result does.
+            return new SpecFactory(
+                    meshHosts.createFactory(spec),
+                    target.getDigest().isEmpty() ? Map.of("the registration", spec.computeDigest()) : Map.of());
         } catch (InputException e) {
             throw TargetException.ofInfrastructure(String.valueOf(e.getMessage()));
         }
     }
 
-    private record SpecFactory(TargetFactory delegate) implements Factory {
+    private record SpecFactory(TargetFactory delegate, Map<String, String> specChecksums) implements Factory {
+        @Override
+        public Map<String, String> checkBuild(boolean isUnversioned) {
+            Map<String, String> checksums = new TreeMap<>(delegate.checkBuild(isUnversioned));
+            checksums.putAll(specChecksums);
+            return checksums;
+        }
+
         @Override
         public Target openTarget() {
             return delegate.openTarget();

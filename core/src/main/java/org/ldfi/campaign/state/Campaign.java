@@ -187,6 +187,11 @@ public final class Campaign {
     Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
         String workerId = worker.getWorkerId();
         if (needsTargetChecks() && step.hasCurrentSearch()) {
+            String mixedBuilds = targetChecks.findMixedBuilds(report, workerId);
+            if (mixedBuilds != null) {
+                endCampaign(StopReason.STOP_REASON_MIXED_VERSIONS, mixedBuilds, step);
+                return Disposition.DISPOSITION_WRONG_VERSION;
+            }
             Disposition refusal = targetChecks.checkReport(report, workerId, membership);
             if (refusal == Disposition.DISPOSITION_WRONG_VERSION && !targetChecks.isVersionChosen()) {
                 endCampaign(StopReason.STOP_REASON_MIXED_VERSIONS, targetChecks.describeMixedVersions(workerId), step);

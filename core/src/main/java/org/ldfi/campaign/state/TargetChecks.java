@@ -91,6 +91,37 @@ public final class TargetChecks {
         record.setIsVersionChosen(isChosen);
     }
 
+    /**
+     * Describes how {@code report} shows a second build that the version does not tell from the first, or returns null. No
+     * worker can be left out for that, since nothing says which build is the expected one.
+     */
+    @Nullable
+    String findMixedBuilds(TaskReport report, String workerId) {
+        if (report.getFailure().getIsBuildChanged()) {
+            // With an expected version, the worker's next report shows whether it is left out.
+            return record.getHasPassed() && !isVersionChosen()
+                    ? "on worker " + workerId + ", " + report.getFailure().getMessage()
+                    : null;
+        }
+        JudgementMessage judgement = report.hasControl()
+                ? report.getControl()
+                : report.getResult().getRan().getJudgement();
+        if (!(report.hasControl() || report.getResult().hasRan())
+                || !isPass(judgement)
+                || !judgement.getTargetVersion().equals(summary.getTargetVersion())) {
+            return null;
+        }
+        return report.getBuildChecksumsMap().entrySet().stream()
+                .filter(entry ->
+                        !entry.getValue().equals(record.getBuildChecksumsOrDefault(entry.getKey(), entry.getValue())))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .findFirst()
+                .map(name -> "on worker " + workerId + ", " + name + " differs from that of the earlier results"
+                        + "; deploy one build on every worker, and start a new campaign")
+                .orElse(null);
+    }
+
     /** Records what {@code report} shows about its worker, and returns why it is refused, or null if it is accepted. */
     @Nullable
     Disposition checkReport(TaskReport report, String workerId, Membership membership) {
@@ -113,7 +144,7 @@ public final class TargetChecks {
             record.setPassingExperiment(TaskReports.parseRun(report).getExperiment());
         }
         if (hasOwnPass || (report.hasControl() && isPass(report.getControl()))) {
-            record.setHasPassed(true);
+            record.setHasPassed(true).putAllBuildChecksums(report.getBuildChecksumsMap());
             problemsByWorkerId.put(workerId, "");
             return null;
         }

@@ -1,6 +1,7 @@
 package org.ldfi.campaign.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -9,6 +10,7 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.state.TargetChecks;
 import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.BuildChangedException;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
@@ -47,12 +49,14 @@ final class ExperimentRunner {
      * One call of the target, which gave {@code answer} or else failed as {@code failure} says.
      *
      * @param controlEvidence the evidence of a probe's {@link ControlSession}, if it had one
+     * @param buildChecksums those of the build that ran
      */
     private record Run(
             @Nullable TargetAnswer answer,
             String failure,
             boolean isFreshTarget,
-            @Nullable Evidence controlEvidence) {}
+            @Nullable Evidence controlEvidence,
+            Map<String, String> buildChecksums) {}
 
     ExperimentRunner(CampaignDefinition definition, TargetPool targets, EventLoop clock, StallMeter stalls) {
         this.definition = definition;
@@ -86,6 +90,7 @@ final class ExperimentRunner {
             TaskReport.Builder report = result == null
                     ? Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget())
                     : toReport(task, result);
+            report.putAllBuildChecksums(run.buildChecksums());
             Judgement judgement = result == null ? null : result.judgement();
             // A probe passes whatever the target did in it, so it shows nothing about this machine.
             if (control == null || (!task.experiment().isProbe() && recordIfPassed(judgement))) {
@@ -105,10 +110,8 @@ final class ExperimentRunner {
                     result != null && task.experiment().isProbe() ? findProbeControl(task, result, run, control) : null;
             if (controlJudgement == null) {
                 lastPass = null;
-                // Instances that are already running would hide a target that can no longer start.
                 controlJudgement = judgeControl(
-                        control,
-                        task.experiment().equals(control) ? run : callTarget(search, control, result == null, null));
+                        control, task.experiment().equals(control) ? run : runControl(search, control, result != null));
             }
             return report.setControl(SolverCodec.encodeJudgement(controlJudgement));
         } catch (LimitExceededException exception) {
@@ -116,8 +119,20 @@ final class ExperimentRunner {
         } catch (TargetException | InputException exception) {
             lastPass = null;
             targets.discardFactory();
-            return Reports.ofFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
+            TaskReport.Builder report =
+                    Reports.ofFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
+            report.getFailureBuilder().setIsBuildChanged(exception instanceof BuildChangedException);
+            return report;
         }
+    }
+
+    /**
+     * After a run without an answer, running instances would hide a target that can no longer start. After an answered
+     * failure, its instance may have exited, so only a fresh one shows that this machine is broken.
+     */
+    private Run runControl(SearchWorker search, Experiment control, boolean wasAnswered) throws TargetException {
+        Run run = callTarget(search, control, !wasAnswered, null);
+        return run.answer() != null || run.isFreshTarget() ? run : callTarget(search, control, true, null);
     }
 
     /** Returns the judgement to report as the control run of an answered probe, or null if it needs a separate one. */
@@ -162,18 +177,35 @@ final class ExperimentRunner {
             SearchWorker search, Experiment experiment, boolean needsFreshTarget, @Nullable Experiment control)
             throws TargetException {
         TargetPool.AcquiredTarget acquired = targets.acquireTarget(needsFreshTarget);
-        TargetAnswer answer = null;
+        boolean isReusable = false;
         try {
             ControlSession session = new ControlSession(acquired.target(), control);
-            answer = search.callTarget(experiment, session);
-            return new Run(answer, "", acquired.isFresh(), session.getEvidence());
+            TargetAnswer answer = search.callTarget(experiment, session);
+            Evidence evidence =
+                    answer instanceof TargetAnswer.WholeRun wholeRun ? wholeRun.evidence() : session.getEvidence();
+            String version = evidence == null ? null : evidence.version();
+            // A failure may have lost its version with its report.
+            Map<String, String> checksums = acquired.factory()
+                    .checkBuild(version == null && evidence != null && Boolean.TRUE.equals(evidence.passed()));
+            String expectedVersion = definition.getTarget().getVersion();
+            isReusable = version == null || expectedVersion.isEmpty() || expectedVersion.equals(version);
+            if (!isReusable) {
+                // Only a new start can bring the expected version.
+                targets.discardFactory();
+            }
+            return new Run(answer, "", acquired.isFresh(), session.getEvidence(), checksums);
         } catch (TargetException exception) {
             if (exception.isInfrastructureFailure()) {
                 throw exception;
             }
-            return new Run(null, String.valueOf(exception.getMessage()), acquired.isFresh(), null);
+            return new Run(
+                    null,
+                    String.valueOf(exception.getMessage()),
+                    acquired.isFresh(),
+                    null,
+                    acquired.factory().checkBuild(false));
         } finally {
-            targets.releaseTarget(acquired, answer != null);
+            targets.releaseTarget(acquired, isReusable);
         }
     }
 

@@ -20,7 +20,7 @@ final class TargetPool {
     private boolean hasFailed;
 
     /** A target that one thread has acquired. */
-    record AcquiredTarget(Target target, boolean isFresh) {}
+    record AcquiredTarget(TargetProvider.Factory factory, Target target, boolean isFresh) {}
 
     TargetPool(TargetProvider provider, PinnedTarget pinnedTarget) {
         this.provider = provider;
@@ -47,14 +47,14 @@ final class TargetPool {
             acquiredCount++;
         }
         if (idleTarget != null && !needsFresh) {
-            return new AcquiredTarget(idleTarget, false);
+            return new AcquiredTarget(loadedFactory, idleTarget, false);
         }
         try {
             if (idleTarget != null) {
                 // The new instance replaces this one, so that there are never more instances than slots.
                 idleTarget.close();
             }
-            return new AcquiredTarget(loadedFactory.openTarget(), true);
+            return new AcquiredTarget(loadedFactory, loadedFactory.openTarget(), true);
         } catch (TargetException | RuntimeException | Error exception) {
             finishRelease(null);
             throw exception;

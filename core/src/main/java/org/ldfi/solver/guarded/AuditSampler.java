@@ -9,7 +9,11 @@ import org.ldfi.lineage.graph.Derivation;
 
 /** Samples sets that derive success, so that their runs can be compared with their derivations. */
 final class AuditSampler {
-    private static final int TRIES_PER_SAMPLE = 4;
+    /** Where fewer tries than one in this many give a new set, nearly all sets have been drawn. */
+    private static final long TRIES_PER_SAMPLE = 4;
+
+    /** The tries for this many sets are made even if none gives a set. */
+    private static final int MIN_TRIED_SAMPLE_COUNT = 100;
 
     private AuditSampler() {}
 
@@ -17,7 +21,10 @@ final class AuditSampler {
     static void sampleSets(Workspace workspace, int size, int count, SplittableRandom random, AnswerBuilder answer) {
         Set<IncompleteRuns.Key> sampled = new HashSet<>();
         IntList faults = workspace.scenario.getInjectedFaults();
-        for (int tryCount = 0; tryCount < TRIES_PER_SAMPLE * count && sampled.size() < count; tryCount++) {
+        int minCount = Math.min(count, MIN_TRIED_SAMPLE_COUNT);
+        for (long tryCount = 0;
+                tryCount < TRIES_PER_SAMPLE * Math.max(minCount, sampled.size()) && sampled.size() < count;
+                tryCount++) {
             int classIndex = random.nextInt(workspace.domain.classes().size());
             workspace.scenario.replaceInjected(IntList.of());
             Derivation run = workspace.deriveRun(classIndex);

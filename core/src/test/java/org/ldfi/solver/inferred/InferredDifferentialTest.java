@@ -79,7 +79,8 @@ class InferredDifferentialTest {
                                 ran.observation(),
                                 ran.elapsedMs(),
                                 null,
-                                ran.planDigest() + 1)
+                                ran.planDigest() + 1,
+                                ran.wholeRun())
                         : result));
 
         assertThat(search.getMode()).isEqualTo(SearchOptions.Mode.WHOLE_RUN);

@@ -1,6 +1,7 @@
 package org.ldfi.targets.external;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 
 /**
@@ -9,9 +10,15 @@ import org.ldfi.model.Evidence;
  * @param id the id of the experiment or probe that it answers
  * @param offersProbes whether the target has said that it runs probes, and its evidence is plain
  * @param traces for a probe, the evidence of each traced invocation
+ * @param sourceDigest what identifies the target's code beside its version, if it reports that
  */
-public record Answer(long id, Evidence evidence, boolean offersProbes, List<Evidence> traces) {
+public record Answer(
+        long id,
+        Evidence evidence,
+        boolean offersProbes,
+        List<Evidence> traces,
+        @Nullable String sourceDigest) {
     public Answer(long id, Evidence evidence) {
-        this(id, evidence, false, List.of());
+        this(id, evidence, false, List.of(), null);
     }
 }

@@ -73,6 +73,7 @@ public final class EvidenceReader {
         Boolean passed = null;
         String reason = null;
         String version = null;
+        String sourceDigest = null;
         String nondeterminism = null;
         boolean structured = false;
         boolean attributesTraced = false;
@@ -83,6 +84,7 @@ public final class EvidenceReader {
                 case "outcome" -> passed = parseOutcome(readString(json, field));
                 case "reason" -> reason = readString(json, field);
                 case "version" -> version = readString(json, field);
+                case "source_digest" -> sourceDigest = readString(json, field);
                 case "nondeterminism" -> nondeterminism = readString(json, field);
                 case "structured" -> structured = readBoolean(json, field);
                 case "attributes_traced" -> attributesTraced = readBoolean(json, field);
@@ -102,7 +104,8 @@ public final class EvidenceReader {
                 new Evidence(
                         passed, reason, version, structured, attributesTraced, spans, nondeterminism, null, promises),
                 structured ? offersStructuredProbes : offersProbes,
-                traces);
+                traces,
+                sourceDigest);
     }
 
     private static Promises readPromises(JsonParser json) throws MalformedAnswerException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import org.ldfi.model.InputException;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.build.BuildWatch;
 
 /**
  * A long-running command that answers one experiment per line. Its standard error is this process's.
@@ -35,6 +37,7 @@ public final class ExternalTarget implements Target {
 
     private final ShellCommand command;
     private final Duration timeout;
+    private final BuildWatch buildWatch;
     private final ExecutorService pipeExecutor = Executors.newSingleThreadExecutor(task -> {
         Thread thread = new Thread(task, "target-pipe");
         thread.setDaemon(true);
@@ -44,16 +47,20 @@ public final class ExternalTarget implements Target {
     private volatile boolean isClosed;
     private long lastId;
     private boolean offersProbes;
+    /** Whether an exit now cannot be the effect of a fault. */
+    private volatile boolean isFirstRunWithoutFaults;
 
     private record Connection(ProcessTree processTree, LineReader answers) {}
 
-    public ExternalTarget(ShellCommand command, Duration timeout) {
+    ExternalTarget(ShellCommand command, Duration timeout, BuildWatch buildWatch) {
         this.command = command;
         this.timeout = timeout;
+        this.buildWatch = buildWatch;
     }
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
+        isFirstRunWithoutFaults = lastId == 0 && experiment.faults().size() == 0;
         Answer answer = awaitAnswer(id -> EvidenceWriter.encodeExperiment(id, experiment));
         offersProbes = answer.offersProbes();
         return answer.evidence();
@@ -71,7 +78,16 @@ public final class ExternalTarget implements Target {
 
     @Override
     public Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {
-        return Optional.of(awaitAnswer(id -> ProbeWriter.encodeProbe(id, probe)).traces());
+        isFirstRunWithoutFaults = false;
+        Answer answer = awaitAnswer(id -> ProbeWriter.encodeProbe(id, probe));
+        List<Evidence> traces = new ArrayList<>();
+        for (Evidence trace : answer.traces()) {
+            // The last trace may be a control run, whose nondeterminism would be blamed on this machine.
+            traces.add(trace.withDefaults(
+                    answer.evidence().version(),
+                    traces.isEmpty() ? answer.evidence().nondeterminism() : null));
+        }
+        return Optional.of(traces);
     }
 
     private Answer awaitAnswer(LongFunction<byte[]> question) throws TargetException {
@@ -128,24 +144,27 @@ public final class ExternalTarget implements Target {
             input.flush();
             ByteBuffer line = current.answers().readLine();
             if (line == null) {
-                throw describeExit(process, id);
+                throw describeExit(process);
             }
             Answer answer = EvidenceReader.parseAnswer(line);
             if (answer.id() != id) {
                 throw new TargetException("the target's answer has the id of another experiment");
             }
+            if (answer.sourceDigest() != null) {
+                buildWatch.recordId("source_digest", answer.sourceDigest());
+            }
             return answer;
         } catch (MalformedAnswerException e) {
             throw new TargetException("the target's answer is malformed: " + e.getMessage());
         } catch (IOException e) {
-            throw describeExit(process, id);
+            throw describeExit(process);
         }
     }
 
     /** Waits for the exit code. A process that closed a pipe and keeps running reaches the experiment timeout. */
-    private TargetException describeExit(Process process, long id) throws InterruptedException {
+    private TargetException describeExit(Process process) throws InterruptedException {
         int exitCode = process.waitFor();
-        if (id == 1 && (exitCode == EXIT_NOT_FOUND || exitCode == EXIT_NOT_EXECUTABLE)) {
+        if (isFirstRunWithoutFaults && (exitCode == EXIT_NOT_FOUND || exitCode == EXIT_NOT_EXECUTABLE)) {
             throw new InputException("command '" + command.text() + "' exited with code " + exitCode
                     + ": a program was not found or is not executable");
         }

@@ -26,15 +26,11 @@ import org.ldfi.targets.http.CopyPool.LeaseKind;
  */
 final class HttpTarget implements Target, ProvisionalAnswers {
 
-    private static final String CODE_PIN_FILE = "code-checksums.json";
-
     private static final String JOURNAL_FILE = "unconfirmed.jsonl";
 
     private final TestBed bed;
-    private final CodePin codePin;
     private final ExperimentJudge judge;
     private final LateWorkWatch watch;
-    private volatile @Nullable String buildId;
     private volatile @Nullable ExperimentJournal journal;
     private volatile Map<Experiment, Boolean> inheritedAnswers = Map.of();
 
@@ -44,7 +40,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     HttpTarget(TestBed bed) {
         this.bed = bed;
-        this.codePin = new CodePin(bed.file);
         this.judge = new ExperimentJudge(bed, this::recordUnconfirmed);
         this.watch = new LateWorkWatch(bed);
     }
@@ -90,7 +85,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             // No answer has been used yet, so earlier discoveries invalidate nothing.
             pollInvalidation();
         }
-        return codePin.pinCode(directory.resolve(CODE_PIN_FILE), isResumed);
+        return null;
     }
 
     @Override
@@ -124,7 +119,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                     || performAction(() -> watch.awaitWindow(knowledge, onWait)
                             && bed.interference.verifyAnswers(knowledge)
                             && bed.verifyPasses(knowledge))) {
-                codePin.checkUnchanged();
                 return invalidation;
             }
         }
@@ -166,14 +160,13 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         bed.pool.refuseLeases();
     }
 
-    /** Adds the build's id and {@code notices}. Runs without faults read the id again, which shows a deployment during the campaign. */
+    /** Adds the build's id and {@code notices}. The id is read after each answer, which shows a deployment during it. */
     private Evidence completeEvidence(Experiment experiment, Evidence evidence, List<String> notices)
             throws TargetException, IOException, InterruptedException {
-        if (bed.file.buildId() != null
-                && (buildId == null || experiment.faults().size() == 0)) {
-            buildId = bed.withLease(
-                    LeaseKind.SHARED, lease -> lease.copy().getProcesses().readBuildId());
-        }
+        String buildId = bed.file.buildId() == null
+                ? null
+                : bed.withLease(
+                        LeaseKind.SHARED, lease -> lease.copy().getProcesses().readBuildId());
         RunNotes notes = Objects.requireNonNull(evidence.notes());
         List<RunNotes.Remark> remarks = Stream.concat(
                         notes.remarks().stream(), notices.stream().map(Remarks::createRemark))

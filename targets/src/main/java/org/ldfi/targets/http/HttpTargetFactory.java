@@ -14,6 +14,7 @@ import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.build.BuildWatch;
 
 /** Opens targets that share the running copies of the services. Closing it stops them. */
 public final class HttpTargetFactory implements TargetFactory {
@@ -38,6 +39,11 @@ public final class HttpTargetFactory implements TargetFactory {
     @Override
     public List<Request> getRequests() {
         return file.requests();
+    }
+
+    @Override
+    public Optional<BuildWatch> getBuildWatch() {
+        return Optional.of(file.buildWatch());
     }
 
     @Override

@@ -4,11 +4,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Request;
+import org.ldfi.targets.build.BuildWatch;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.proxy.Protocol;
 
@@ -23,6 +22,7 @@ import org.ldfi.targets.http.proxy.Protocol;
  * @param repeatCount how many runs that agree make one answer
  * @param warmUpCount how many requests without faults belong to the start of the system
  * @param externalServices filled at the first start, with the services that already listened before it
+ * @param buildWatch shared by all copies of the system
  */
 public record ServicesFile(
         String sourceName,
@@ -38,7 +38,8 @@ public record ServicesFile(
         int repeatCount,
         int warmUpCount,
         Timing timing,
-        Set<String> externalServices) {
+        Set<String> externalServices,
+        BuildWatch buildWatch) {
     /** The commands for the whole system. */
     record Commands(
             @Nullable ShellCommand prepare,
@@ -128,14 +129,6 @@ public record ServicesFile(
     }
 
     /** Returns the commands that build and start the services. */
-    List<ShellCommand> listStartCommands() {
-        return Stream.concat(
-                        Stream.of(commands.prepare(), commands.start()),
-                        services.stream().map(Service::start))
-                .filter(Objects::nonNull)
-                .toList();
-    }
-
     boolean isEntry(Service service) {
         return steps.stream().anyMatch(step -> step.service().equals(service.name()));
     }

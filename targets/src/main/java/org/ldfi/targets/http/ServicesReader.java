@@ -10,17 +10,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.meshfile.RequestsFile;
 import org.ldfi.meshfile.YamlNode;
 import org.ldfi.meshfile.YamlTreeBuilder;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
+import org.ldfi.targets.build.BuildWatch;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.ServicesFile.Addresses;
 import org.ldfi.targets.http.ServicesFile.PortUse;
@@ -73,10 +76,16 @@ public final class ServicesReader {
             throw root.getValue("concurrency")
                     .createError("'concurrency' must be 1 with a 'reset' command, which would affect the other runs");
         }
+        List<Service> services = readServices(root, steps);
+        List<ShellCommand> startCommands = Stream.concat(
+                        Stream.of(commands.prepare(), commands.start()),
+                        services.stream().map(Service::start))
+                .filter(Objects::nonNull)
+                .toList();
         ServicesFile file = new ServicesFile(
                 sourceName,
                 directory,
-                readServices(root, steps),
+                services,
                 commands,
                 readCommand(root, "build_id"),
                 steps,
@@ -91,7 +100,8 @@ public final class ServicesReader {
                         Duration.ofMillis(root.readInteger("settle_ms", 0, MAX_TIME_MS, 50)),
                         Duration.ofMillis(root.readInteger("late_window_ms", 0, MAX_TIME_MS, 35_000)),
                         Duration.ofMillis(root.readInteger("start_timeout_ms", 1, MAX_TIME_MS, 120_000))),
-                ConcurrentHashMap.newKeySet());
+                ConcurrentHashMap.newKeySet(),
+                new BuildWatch(startCommands, List.of(directory)));
         if (file.copyCount() != null && file.copyCount() > 1 && !file.hasOnlyFreePorts()) {
             throw root.getValue("copies")
                     .createError("'copies' must be 1 with 'instances', because copies cannot share a fixed port");
@@ -139,7 +149,7 @@ public final class ServicesReader {
                 node.readOptional("tls", this::readTlsFiles),
                 hasProxy
                         ? new ServicesFile.ProxyRules(
-                                protocol, isNamedByBody, readGlobs(node, "routes"), readGlobs(node, "ignore"))
+                                protocol, isNamedByBody, readGlobs(node, "routes"), readIgnoredCalls(node, name))
                         : null);
     }
 
@@ -242,6 +252,15 @@ public final class ServicesReader {
                 node.readOptional("body_contains", YamlNode::asString),
                 command,
                 mayFail);
+    }
+
+    /** A TCP or WebSocket message has no path, and is named by its instance. */
+    private static List<String> readIgnoredCalls(YamlNode service, String serviceName) {
+        return service.readList("ignore").stream()
+                .map(glob -> glob.asString().startsWith(serviceName + ".")
+                        ? glob.asString()
+                        : RequestTemplate.readPath(glob))
+                .toList();
     }
 
     private static List<String> readGlobs(YamlNode node, String key) {

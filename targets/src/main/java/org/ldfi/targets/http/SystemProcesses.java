@@ -90,6 +90,9 @@ final class SystemProcesses implements AutoCloseable {
                     Map.of("PORT", Integer.toString(instance.upstream().getPort()), "LDFI_INSTANCE", instance.name()));
         }
         awaitReadiness(instances, onListening.andThen(instance -> serversByLabel.put(instance.name(), instance)));
+        if (file.buildId() != null) {
+            readBuildId();
+        }
     }
 
     private void awaitReadiness(List<Instance> instances, Consumer<Instance> onListening)
@@ -140,23 +143,39 @@ final class SystemProcesses implements AutoCloseable {
      * @throws InputException if one that may hold state does not
      */
     void awaitClosedPorts(List<Instance> instances) throws InterruptedException {
-        long startNanos = System.nanoTime();
-        List<Instance> listening = instances.stream()
+        List<Instance> listening = awaitClosedPortsOrTimeout(instances.stream()
                 .filter(instance -> instance.service().start() != null
                         || !instance.service().isStateless())
-                .toList();
-        for (listening = findListeningInstances(listening);
-                !listening.isEmpty();
-                listening = findListeningInstances(listening)) {
-            if (System.nanoTime() - startNanos > STOP_TIMEOUT.toNanos()) {
-                throw new InputException(file.sourceName() + ": cannot restart "
-                        + listening.get(0).name()
-                        + ", which still listens on " + listening.get(0).getUpstreamUrl()
-                        + " after it was stopped; keep its 'start' command in the foreground, give a 'stop' command"
-                        + " that ends it, or declare it 'stateless: true'");
-            }
-            Thread.sleep(PROBE_INTERVAL_MS);
+                .toList());
+        if (!listening.isEmpty()) {
+            throw new InputException(
+                    file.sourceName() + ": cannot restart " + listening.get(0).name()
+                            + ", which still listens on " + listening.get(0).getUpstreamUrl()
+                            + " after it was stopped; keep its 'start' command in the foreground, give a 'stop' command"
+                            + " that ends it, or declare it 'stateless: true'");
         }
+    }
+
+    /** Runs the {@code stop} command before the first start, and returns the {@code instances} that go on listening. */
+    List<Instance> stopEarlierSystem(List<Instance> instances) throws IOException, InterruptedException {
+        try {
+            runCommand("stop", file.commands().stop());
+        } catch (InputException e) {
+            // The command may fail because nothing of its own is running.
+            LOGGER.debug("{}", e.getMessage());
+        }
+        return awaitClosedPortsOrTimeout(instances);
+    }
+
+    /** Returns the {@code instances} that still listen after {@link #STOP_TIMEOUT}. */
+    private List<Instance> awaitClosedPortsOrTimeout(List<Instance> instances) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        List<Instance> listening = findListeningInstances(instances);
+        while (!listening.isEmpty() && System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()) {
+            Thread.sleep(PROBE_INTERVAL_MS);
+            listening = findListeningInstances(listening);
+        }
+        return listening;
     }
 
     /** Ends the processes of {@code instances}. */
@@ -190,14 +209,16 @@ final class SystemProcesses implements AutoCloseable {
         return "";
     }
 
-    /** Returns the output of the {@code build_id} command, on one line. */
+    /** Returns the output of the {@code build_id} command, on one line, and records it so that a deployment is noticed. */
     synchronized String readBuildId() throws IOException, InterruptedException {
         String output = runCommand("build_id", file.buildId());
         if (output.isEmpty()) {
             throw new InputException(
                     file.sourceName() + ": 'build_id' printed nothing; make it print a commit or an image id");
         }
-        return output.replace('\n', ' ');
+        String buildId = output.replace('\n', ' ');
+        file.buildWatch().recordId("build_id", buildId);
+        return buildId;
     }
 
     /** Describes a long-running command that has exited with an error, or a server that has exited at all. */

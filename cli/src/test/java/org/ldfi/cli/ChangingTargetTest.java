@@ -1,0 +1,120 @@
+package org.ldfi.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+import static org.ldfi.cli.Examples.CHECKOUT_COMMAND;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.model.Outcome;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.StopReason;
+
+/** Embedded campaigns on a command whose build, answers or process change between its runs. */
+@Timeout(300)
+class ChangingTargetTest {
+    private static final String CORRECT_COMMAND = CHECKOUT_COMMAND + " --idempotent";
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"violation", "lost-span", "nondeterminism", "probe-nondeterminism"})
+    void anAnswerThatDoesNotPassPreventsTheVerdictOfTheInferredSearch(String mode) {
+        String storefront = "python3 '" + Examples.findFile("targets/storefront.py") + "' --fixed";
+
+        runCampaign(wrapCommand(mode, storefront), "--search=inferred").assertExitCode(ExitCode.INCOMPLETE);
+
+        assertThat(readResult().stopReason()).isEqualTo(StopReason.NONDETERMINISTIC);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"exit-after-failure, VIOLATION", "exit-127, MISSING_EVIDENCE"})
+    void anExitUnderAFaultGivesAFinding(String mode, Outcome expectedKind) {
+        runCampaign(wrapCommand(mode, CHECKOUT_COMMAND)).assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(readResult().findings()).extracting(FindingRecord::kind).containsOnly(expectedKind);
+    }
+
+    @Test
+    void aNamedFileThatChangesDuringTheCampaignPreventsItsVerdict() throws IOException {
+        Path file = Files.writeString(directory.resolve("topology.json"), "first");
+
+        runCampaign("DEPLOYED=" + file + " " + wrapCommand("deploy", CORRECT_COMMAND))
+                .assertRefused("topology.json has changed during the campaign");
+    }
+
+    @Test
+    void aCampaignResumesOnlyOverAnUnchangedDataFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("my topology.json"), "1");
+
+        assertResumesUntilChange("TOPOLOGY='" + file + "' " + CORRECT_COMMAND, file);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"None", "\"constant\""})
+    void aCampaignResumesOnlyOverAnUnchangedLazyImport(String version) throws IOException {
+        Path library = Files.createDirectory(directory.resolve("library"));
+        Path module = Files.writeString(library.resolve("policy.py"), "1");
+        Path script = Files.writeString(
+                Files.createDirectory(directory.resolve("target")).resolve("main.py"),
+                """
+                import sys
+                sys.path += ["%s", "%s"]
+                from ldfi_plain import serve_handlers
+                def run_client(context):
+                    import policy
+                    context.call_instance("pay", "bank.0", 50)
+                    return "pass"
+                serve_handlers({"client": run_client, "bank": lambda context: "ok"}, %s)
+                """.formatted(library, Examples.findFile("targets"), version));
+
+        assertResumesUntilChange("python3 -B " + script, module);
+    }
+
+    private void assertResumesUntilChange(String command, Path file) throws IOException {
+        runCampaign(command, "--max-experiments=1").assertExitCode(ExitCode.INCOMPLETE);
+        assertThat(runCampaign(command, "--max-experiments=2")
+                        .assertExitCode(ExitCode.INCOMPLETE)
+                        .err())
+                .contains("Resuming");
+
+        Files.writeString(file, "2");
+
+        assertThat(runCampaign(command).assertExitCode(ExitCode.OK).err()).contains("Starting the search again");
+        assertThat(directory.resolve("output/earlier-1/result.json")).exists();
+    }
+
+    private String wrapCommand(String mode, String command) {
+        return "MODE=%s MARKER=%s/marker python3 cli/src/test/resources/targets/changing_target.py %s"
+                .formatted(mode, directory, command);
+    }
+
+    private CommandResult runCampaign(String command, String... options) {
+        return runLdfi(Stream.concat(
+                        Stream.of(
+                                "run",
+                                "--target-command",
+                                command,
+                                "--max-faults=1",
+                                "--workers=1",
+                                "-o",
+                                directory.resolve("output")),
+                        Stream.of(options))
+                .toArray());
+    }
+
+    private CampaignResult readResult() {
+        return CampaignDirectory.open(directory.resolve("output")).readResult();
+    }
+}

@@ -1,0 +1,115 @@
+package org.ldfi.targets.build;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.BuildChangedException;
+import org.ldfi.targets.external.ShellCommand;
+
+/**
+ * Notices that a target's build changes while one factory runs it. Create it before the target's first start. Thread-safe.
+ *
+ * <p>A build is what the target reports of itself, and the content of every file that its commands name. If it reports no
+ * version, the code near those files counts too. A file that is written before the first answer is the target's own
+ * output, such as a compiled program or a database, which each start or run may write again.
+ */
+public final class BuildWatch {
+    private final List<ShellCommand> commands;
+    private final List<Path> codeDirectories;
+    private final long creationTimeMs = System.currentTimeMillis();
+    private final Map<String, String> idsByName = new TreeMap<>();
+    private final Map<String, String> namedChecksums = new TreeMap<>();
+    private final Map<Path, FileChecksum> watchedFiles = new TreeMap<>();
+    private boolean watchesNamedFiles;
+    private boolean watchesCode;
+    private @Nullable String change;
+
+    /** Watches the files that {@code commands} name. {@code codeDirectories} hold further code of the target. */
+    public BuildWatch(List<ShellCommand> commands, List<Path> codeDirectories) {
+        this.commands = commands;
+        this.codeDirectories = codeDirectories;
+    }
+
+    /** Records that the target reports {@code id} as its {@code name}, such as {@code build_id}. */
+    public synchronized void recordId(String name, String id) {
+        String firstId = idsByName.putIfAbsent(name, id);
+        if (change == null && firstId != null && !firstId.equals(id)) {
+            change = describeChange(name) + ": it was '" + firstId + "' and is '" + id + "'";
+        }
+    }
+
+    /**
+     * Checks the build after an answer, and returns its ids and the checksums of its named files, by names that are the same on
+     * every machine.
+     *
+     * @param isUnversioned whether the answer has shown that the target reports no version
+     * @throws BuildChangedException if the build has changed since the first answer
+     */
+    public synchronized Map<String, String> checkBuild(boolean isUnversioned) {
+        if (!watchesNamedFiles) {
+            watchNamedFiles();
+        }
+        if (isUnversioned && !watchesCode) {
+            watchCode();
+        }
+        watchedFiles.forEach((path, checksum) -> {
+            if (change == null && !checksum.isUnchanged()) {
+                change = describeChange(path.toString())
+                        + "; if the target itself writes that file, let its command touch the file first";
+            }
+        });
+        if (change != null) {
+            throw new BuildChangedException(change);
+        }
+        Map<String, String> checksums = new TreeMap<>(namedChecksums);
+        checksums.putAll(idsByName);
+        return checksums;
+    }
+
+    /** Returns all that must be equal for earlier results to be reused: the build, and the present code near it. */
+    public synchronized SortedMap<String, String> computeAllChecksums() {
+        SortedMap<String, String> checksums = new TreeMap<>(checkBuild(false));
+        findCode().forEach(path -> checksums.put(path.toString(), new FileChecksum(path).getValue()));
+        return checksums;
+    }
+
+    private void watchNamedFiles() {
+        CodeFiles.findNamedPaths(commands).forEach((name, path) -> {
+            if (isInput(path)) {
+                namedChecksums.put(
+                        name,
+                        watchedFiles.computeIfAbsent(path, FileChecksum::new).getValue());
+            }
+        });
+        watchesNamedFiles = true;
+    }
+
+    private void watchCode() {
+        findCode().stream()
+                .filter(this::isInput)
+                .forEach(path -> watchedFiles.computeIfAbsent(path, FileChecksum::new));
+        watchesCode = true;
+    }
+
+    private Collection<Path> findCode() {
+        List<Path> roots = new ArrayList<>(codeDirectories);
+        roots.addAll(CodeFiles.findNamedPaths(commands).values());
+        return CodeFiles.findCode(roots);
+    }
+
+    private boolean isInput(Path path) {
+        long modificationTimeMs = path.toFile().lastModified();
+        return Files.isRegularFile(path)
+                && (modificationTimeMs <= creationTimeMs || modificationTimeMs > System.currentTimeMillis());
+    }
+
+    private static String describeChange(String name) {
+        return name + " has changed during the campaign, so its runs may be of two builds";
+    }
+}

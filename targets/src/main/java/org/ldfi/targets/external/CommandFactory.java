@@ -1,0 +1,32 @@
+package org.ldfi.targets.external;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.ldfi.model.Target;
+import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.build.BuildWatch;
+
+/** Opens processes of one target command. */
+public final class CommandFactory implements TargetFactory {
+    private final ShellCommand command;
+    private final Duration timeout;
+    private final BuildWatch buildWatch;
+
+    public CommandFactory(ShellCommand command, Duration timeout) {
+        this.command = command;
+        this.timeout = timeout;
+        this.buildWatch = new BuildWatch(List.of(command), List.of());
+        command.checkExists();
+    }
+
+    @Override
+    public Target openTarget() {
+        return new ExternalTarget(command, timeout, buildWatch);
+    }
+
+    @Override
+    public Optional<BuildWatch> getBuildWatch() {
+        return Optional.of(buildWatch);
+    }
+}

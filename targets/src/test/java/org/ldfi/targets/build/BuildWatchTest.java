@@ -1,0 +1,108 @@
+package org.ldfi.targets.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.model.BuildChangedException;
+import org.ldfi.targets.external.ShellCommand;
+
+class BuildWatchTest {
+    private static final String COMMAND = "LIBRARIES=../library sh ../code/main.sh --routes=routes.csv 'price list.txt'"
+            + " --log run.log 2>> errors.txt; java -jar ../target/app.jar";
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void writePrograms() throws IOException {
+        writeOldFile("code/main.sh");
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, "lib/a.jar");
+        Path jar = writeOldFile("target/app.jar");
+        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        Files.setLastModifiedTime(jar, FileTime.fromMillis(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "code/main.sh, true, true",
+        "system/routes.csv, true, true",
+        "system/price list.txt, true, true",
+        "system/src/a.py, true, false",
+        "code/other.sh, true, false",
+        "library/a.jar, true, false",
+        "target/other.jar, true, false",
+        "target/lib/a.jar, true, false",
+        "target/surefire/booter.jar, false, false",
+        "system/run.log, false, false",
+        "system/errors.txt, false, false",
+        "code/other.py, false, false",
+        "unrelated/a.py, false, false"
+    })
+    void onlyAChangeToAnInputIsAnotherBuild(String name, boolean isInput, boolean isNamed) throws IOException {
+        Path file = writeOldFile(name);
+        BuildWatch versioned = createWatch();
+        Map<String, String> pinnedChecksums = versioned.computeAllChecksums();
+        BuildWatch unversioned = createWatch();
+        unversioned.checkBuild(true);
+
+        Files.setLastModifiedTime(Files.writeString(file, "newer"), FileTime.fromMillis(0));
+
+        assertThat(hasChanged(versioned)).as("with a version").isEqualTo(isNamed);
+        assertThat(hasChanged(unversioned)).as("without a version").isEqualTo(isInput);
+        assertThat(!createWatch().computeAllChecksums().equals(pinnedChecksums))
+                .as("at a resume")
+                .isEqualTo(isInput);
+    }
+
+    @Test
+    void aFileWithTheSameContentIsTheSameBuild() throws IOException {
+        Path file = writeOldFile("system/routes.csv");
+        BuildWatch watch = createWatch();
+        watch.checkBuild(true);
+
+        Files.writeString(file, Files.readString(file));
+
+        assertThat(watch.checkBuild(true)).containsKey("routes.csv");
+    }
+
+    @Test
+    void aSecondIdIsReportedEvenAfterTheFirstHasReturned() throws IOException {
+        BuildWatch watch = createWatch();
+
+        List.of("first", "second", "first").forEach(id -> watch.recordId("build_id", id));
+
+        assertThatThrownBy(() -> watch.checkBuild(false)).hasMessageContainingAll("build_id", "'first'", "'second'");
+    }
+
+    private static boolean hasChanged(BuildWatch watch) {
+        return catchThrowableOfType(BuildChangedException.class, () -> watch.checkBuild(false)) != null;
+    }
+
+    private Path writeOldFile(String name) throws IOException {
+        Path file = directory.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.setLastModifiedTime(Files.writeString(file, "old"), FileTime.fromMillis(0));
+    }
+
+    private BuildWatch createWatch() throws IOException {
+        Path system = Files.createDirectories(directory.resolve("system"));
+        return new BuildWatch(List.of(new ShellCommand(COMMAND, system)), List.of(system));
+    }
+}
