@@ -17,9 +17,9 @@ if [[ -e $latest_link ]]; then options+=(--baseline "$(readlink -f "$latest_link
 
 exit_code=0
 ldfi run "$@" "${options[@]}" || exit_code=$?
-# A night on which the cluster was unreachable has no experiments, so it is no baseline.
+# A night on which the cluster was unreachable has no experiments, so it is a baseline only if it has findings.
 result_file=$output_directory/result.json
-if [[ -f $result_file ]] && ! grep -q '"cluster-unavailable"' "$result_file"; then
+if [[ -f $result_file ]] && ! { grep -q '"cluster-unavailable"' "$result_file" && grep -qF '"findings": []' "$result_file"; }; then
   ln -sfn "${output_directory##*/}" "$latest_link"
 fi
 exit "$exit_code"

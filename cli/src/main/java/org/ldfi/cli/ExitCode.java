@@ -1,5 +1,6 @@
 package org.ldfi.cli;
 
+import org.ldfi.report.Report;
 import org.ldfi.report.store.StopReason;
 
 /** The exit codes of every command. */
@@ -18,6 +19,12 @@ public final class ExitCode {
     public static final int INTERNAL_ERROR = 4;
 
     private ExitCode() {}
+
+    /** Returns the exit code of a command that has written {@code report}. */
+    public static int ofReport(Report report) {
+        int exitCode = ofCampaign(report.result().stopReason(), report.countUnacceptedFindings());
+        return exitCode == OK && report.countMissingReruns() > 0 ? INCOMPLETE : exitCode;
+    }
 
     /** Returns the exit code of a campaign that has ended with {@code findingCount} findings that fail the build. */
     public static int ofCampaign(StopReason stopReason, long findingCount) {

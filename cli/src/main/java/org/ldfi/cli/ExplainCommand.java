@@ -11,7 +11,10 @@ import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.model.Results;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.ExperimentRecord;
+import org.ldfi.report.store.StopReason;
+import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.InferredLineageText;
 import org.ldfi.solver.FailingSet;
@@ -57,12 +60,21 @@ final class ExplainCommand extends Subcommand {
             return ExitCode.OK;
         }
         DirectoryTarget.checkFaults(directory, faults);
+        CampaignResult result = directory.readResult();
+        if (result.stopReason() == StopReason.NONDETERMINISTIC || result.stopReason() == StopReason.MIXED_VERSIONS) {
+            return reportUnknown("the campaign ended as " + StoreJson.toLabel(result.stopReason())
+                    + ", so none of its conclusions holds");
+        }
         List<ExperimentRecord> experiments = new ArrayList<>();
         directory.forEachExperiment(experiments::add);
         for (int index = 0; index < experiments.size(); index++) {
             ExperimentRecord run = experiments.get(index);
             if (run.toExperiment().equals(query)) {
                 boolean passed = run.outcome() == Outcome.PASS;
+                if (isInconclusive(run, result)) {
+                    return reportUnknown("experiment " + (index + 1) + " ran this set, but "
+                            + (passed ? "the campaign did not confirm its pass" : "its outcome varied"));
+                }
                 printLine((passed ? "Safe" : "Not safe") + ": experiment " + (index + 1)
                         + " ran this set, with the outcome " + run.outcome().getLabel()
                         + (run.reason().isEmpty() ? "." : " (" + run.reason() + ")."));
@@ -75,7 +87,8 @@ final class ExplainCommand extends Subcommand {
                 .orElse(new Explanation(null, List.of()));
         boolean hasDerivableKinds =
                 faults.stream().allMatch(fault -> options.filter().kinds().contains(fault.kind()));
-        if (explanation.result() == null || !hasDerivableKinds) {
+        boolean isLineageAbandoned = result.scope().search().equals("whole-run");
+        if (explanation.result() == null || !hasDerivableKinds || isLineageAbandoned) {
             return explainUnderived(directory, query, requestIndex, inferred);
         }
         printDerivation(explanation, experiments);
@@ -93,13 +106,28 @@ final class ExplainCommand extends Subcommand {
             return ExitCode.OK;
         }
         if (subsets.isEmpty()) {
-            printLine(
-                    "Unknown: this set did not run, and the stored traces do not predict its run. 'ldfi inject' runs it.");
-            return ExitCode.INCOMPLETE;
+            return reportUnknown("this set did not run, and the stored traces do not predict its run");
         }
-        printLine("Not safe: it holds the minimal failing set ["
-                + subsets.get(0).faults() + "] of finding " + subsets.get(0).findingId() + ".");
+        FailingSet subset = subsets.get(0);
+        if (!subset.faults().equals(query.faults())) {
+            return reportUnknown("this set did not run. It holds the minimal failing set [" + subset.faults()
+                    + "] of finding " + subset.findingId() + ", but a further fault can prevent a failure");
+        }
+        printLine("Not safe: it is a minimal failing set of finding " + subset.findingId() + ".");
         return ExitCode.FINDINGS;
+    }
+
+    /** A pass on real services is provisional until the campaign has waited for its late work and found no coverage gap. */
+    private static boolean isInconclusive(ExperimentRecord run, CampaignResult result) {
+        return run.outcome() == Outcome.PASS
+                ? run.evidenceDigest().equals(StoreJson.REAL_SERVICES_DIGEST)
+                        && run.faults().size() > result.findTrustedSize().orElse(-1)
+                : run.outcome() == Outcome.MISSING_EVIDENCE && run.reason().startsWith("flaky: ");
+    }
+
+    private int reportUnknown(String reason) {
+        printLine("Unknown: " + reason + ". 'ldfi inject' runs it.");
+        return ExitCode.INCOMPLETE;
     }
 
     private void printDerivation(Explanation explanation, List<ExperimentRecord> experiments) {

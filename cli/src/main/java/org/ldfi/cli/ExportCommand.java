@@ -37,6 +37,9 @@ final class ExportCommand extends Subcommand {
                             + ": the directory holds another campaign with the same options; choose another --output");
                 }
                 ResultExporter.exportResult(client, status, writer);
+                RunDeadline deadline = RunDeadline.startClock(0);
+                outputOptions.configureReruns(
+                        deadline, ClusterRerunner.createAdapter(client, definition, writer, deadline, getErr()));
                 return outputOptions.publishResult(writer.getDirectory(), getOut());
             }
         }

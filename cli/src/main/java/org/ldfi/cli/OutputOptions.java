@@ -3,13 +3,14 @@ package org.ldfi.cli;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.report.ReportOptions;
 import org.ldfi.report.Report;
+import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignManifest;
-import org.ldfi.report.store.CampaignResult;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -27,6 +28,9 @@ final class OutputOptions {
     @Mixin
     private ReportOptions reportOptions;
 
+    private RunDeadline deadline = RunDeadline.startClock(0);
+    private UnaryOperator<Rerunner> rerunnerAdapter = UnaryOperator.identity();
+
     ReportOptions getReportOptions() {
         return reportOptions;
     }
@@ -34,17 +38,33 @@ final class OutputOptions {
     CampaignDirectoryWriter openWriter(CampaignManifest manifest) {
         Path outputPath = path == null ? chooseDefaultPath(manifest) : path;
         reportOptions.validateInputs(outputPath);
-        return CampaignDirectoryWriter.open(outputPath, manifest);
+        CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(outputPath, manifest);
+        try {
+            reportOptions.attachInputs(writer);
+            return writer;
+        } catch (RuntimeException e) {
+            writer.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Sets how the reports run the target again.
+     *
+     * @param newRerunnerAdapter gives the campaign's rerunner from the one that uses this machine's traces
+     */
+    void configureReruns(RunDeadline newDeadline, UnaryOperator<Rerunner> newRerunnerAdapter) {
+        deadline = newDeadline;
+        rerunnerAdapter = newRerunnerAdapter;
     }
 
     /** Prints the summary of an exported campaign, writes its reports, and returns the exit code. */
     int publishResult(CampaignDirectory directory, PrintWriter out) {
-        CampaignResult result = directory.readResult();
-        Report report = reportOptions.writeReports(directory);
+        Report report = reportOptions.writeReports(directory, deadline::getRemainingMs, rerunnerAdapter);
         ResultSummary.printProblems(report, directory.getPath(), out);
         ResultSummary.printVerdict(report, directory.getPath(), out);
         ReportOptions.printStatuses(report, out);
-        return ExitCode.ofCampaign(result.stopReason(), report.countUnacceptedFindings());
+        return ExitCode.ofReport(report);
     }
 
     /** Returns the directory of an interrupted run of this campaign, or else the first unused NAME, NAME-2, ... */

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,8 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.RunNotes;
+import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.text.Formats;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
@@ -187,6 +190,24 @@ final class ProvisionalCampaign {
         } catch (TimeoutException e) {
             throw new IncompleteException(WAIT_TIMEOUT_MESSAGE);
         }
+    }
+
+    /** Returns a rerunner that gives the answers of {@code rerunner} only if they are final by the {@code deadline}. */
+    Rerunner wrapRerunner(Rerunner rerunner, RunDeadline deadline) {
+        return experiments -> {
+            try {
+                return repeatSearch(null, () -> {
+                    List<Comparison.Rerun> reruns = rerunner.rerunExperiments(experiments);
+                    confirmAnswers(deadline);
+                    return reruns;
+                });
+            } catch (IncompleteException e) {
+                err.println("The reruns of earlier findings have no answer: "
+                        + Formats.sanitizeText(String.valueOf(e.getMessage())) + ".");
+                Objects.requireNonNull(answers).abortWork();
+                return List.of();
+            }
+        };
     }
 
     private void announceWait(Duration remaining) {

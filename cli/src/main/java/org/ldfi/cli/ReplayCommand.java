@@ -3,8 +3,6 @@ package org.ldfi.cli;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.ldfi.cli.report.ShowCommand;
-import org.ldfi.lineage.EvidenceChecker;
-import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Target;
@@ -47,7 +45,7 @@ final class ReplayCommand extends Subcommand {
         TargetSpec spec = otherSpec == null ? DirectoryTarget.readSpec(directory) : otherSpec;
         try (TargetFactory factory = targetOptions.createFactory(spec);
                 Target target = factory.openTarget()) {
-            Trace trace = runExperiment(target, finding.toExperiment());
+            Trace trace = Trace.runExperiment(target, finding.toExperiment());
             Judgement judgement = Objects.requireNonNull(trace.judgement());
             if (otherSpec == null) {
                 checkVersion(directory, judgement);
@@ -57,18 +55,6 @@ final class ReplayCommand extends Subcommand {
             getOut().println("Faults: " + Formats.sanitizeText(finding.faults().toString()));
             ShowCommand.printReplayDiagnosis(directory, finding, trace, getOut());
             return reportComparison(finding, judgement);
-        }
-    }
-
-    private static Trace runExperiment(Target target, Experiment experiment) throws TargetException {
-        try {
-            return Trace.of(experiment, target.run(experiment));
-        } catch (TargetException e) {
-            if (e.isInfrastructureFailure()) {
-                throw e;
-            }
-            Judgement judgement = EvidenceChecker.judgeTargetFailure(Objects.toString(e.getMessage()));
-            return new Trace(experiment, judgement, null, "the target gave no answer");
         }
     }
 

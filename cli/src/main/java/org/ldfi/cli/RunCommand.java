@@ -66,6 +66,7 @@ final class RunCommand extends Subcommand {
         try (TargetFactory factory = submissionOptions.createLocalFactory(spec)) {
             int workerCount = submissionOptions.getWorkerCount(factory);
             ProvisionalCampaign provisional = new ProvisionalCampaign(factory, getErr());
+            outputOptions.configureReruns(deadline, local -> provisional.wrapRerunner(local, deadline));
             if (spec instanceof TargetSpec.HttpServices) {
                 getErr().println("Starting the services, and sending several requests without faults.");
             }
@@ -147,6 +148,9 @@ final class RunCommand extends Subcommand {
                             writer.getDirectory().getPath() + ": the directory holds a finished campaign, and"
                                     + " the target may have changed since; choose another --output");
                 }
+                outputOptions.configureReruns(
+                        deadline,
+                        ClusterRerunner.createAdapter(cluster.getClient(), definition, writer, deadline, getErr()));
                 OutageResult outageResult = new OutageResult(definition, directory, writer);
                 try {
                     UnavailableException failure = earlyFailure.get();

@@ -1,7 +1,9 @@
 package org.ldfi.report;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.compare.Acceptance;
@@ -23,7 +25,7 @@ import org.ldfi.report.text.ResultText;
  * @param entries the campaign's findings: accepted ones last, then new ones first, then smallest first
  * @param comparison null without a baseline
  * @param unusedAcceptances those that name no finding of this campaign
- * @param absentFindings the baseline's findings that this campaign does not list
+ * @param absentFindings the findings of the baseline and of its reruns that this campaign does not list
  * @param learnedModels for each service, the lines that describe its inferred lineage; empty for the other searches
  */
 public record Report(
@@ -35,6 +37,15 @@ public record Report(
         List<Acceptance> unusedAcceptances,
         List<AbsentFinding> absentFindings,
         SortedMap<String, List<String>> learnedModels) {
+    /** A finding that an entry of the accepted-findings file may cover. */
+    public sealed interface Item permits Entry, AbsentFinding {
+        FindingRecord finding();
+
+        @Nullable
+        Acceptance acceptance();
+
+        boolean accepted();
+    }
 
     /**
      * @param replay the command for the directory's present path, which may differ from the one in {@code finding}
@@ -53,10 +64,34 @@ public record Report(
             boolean accepted,
             Diagnosis diagnosis,
             SortedMap<Integer, Long> setCountsBySize,
-            List<FaultSet> sampleSets) {}
+            List<FaultSet> sampleSets)
+            implements Item {}
 
-    /** @param replay the command that runs the finding on this campaign's target if it still fails there; otherwise empty */
-    public record AbsentFinding(Comparison.Change change, String sentence, String replay) {}
+    /**
+     * @param replay the command that runs the finding on this campaign's target if it fails there; otherwise empty
+     * @param problemIds the problems under which an earlier report may have listed it
+     */
+    public record AbsentFinding(
+            Comparison.Change change,
+            String sentence,
+            String replay,
+            List<String> problemIds,
+            @Nullable Acceptance acceptance,
+            boolean accepted)
+            implements Item {
+        @Override
+        public FindingRecord finding() {
+            return change.finding();
+        }
+    }
+
+    /** Returns the campaign's findings, and the absent ones that failed a rerun or lack one. */
+    public List<Item> listItems() {
+        return Stream.<Item>concat(
+                        entries.stream(),
+                        absentFindings.stream().filter(absent -> absent.change().needsAcceptance()))
+                .toList();
+    }
 
     /** Returns the entry of the most important finding of {@code problem}. */
     public Entry getFirstEntry(Problem problem) {
@@ -73,27 +108,42 @@ public record Report(
     }
 
     /** Returns the number of findings that fail the build. */
-    public int countUnacceptedFindings() {
-        return (int) entries.stream().filter(entry -> !entry.accepted()).count();
+    public long countUnacceptedFindings() {
+        return listItems().stream().filter(item -> !item.accepted()).count() - countMissingReruns();
     }
 
-    /** Returns the number of earlier findings that are outside this campaign's scope, and failed when they ran again. */
+    /** Returns the number of findings outside this campaign's scope that failed a rerun. */
     public long countStillFailingFindings() {
         return absentFindings.stream()
-                .filter(absent -> absent.change().status() == Comparison.Status.ONGOING)
+                .filter(absent -> absent.change().status().isFailing())
                 .count();
     }
 
-    /** Returns the verdict's line. It never reads as a plain pass while an earlier finding still fails. */
+    /** Returns the number of unaccepted earlier findings whose rerun gave no answer. */
+    public long countMissingReruns() {
+        return absentFindings.stream()
+                .filter(absent -> absent.change().rerunMissing() && !absent.accepted())
+                .count();
+    }
+
+    /** Returns the verdict's line. It never reads as a plain pass while a rerun fails or is missing. */
     public String describeVerdict() {
         String verdict = ResultText.describeVerdict(result);
-        long count = countStillFailingFindings();
-        if (count == 0) {
+        long failingCount = countStillFailingFindings();
+        List<String> clauses = new ArrayList<>();
+        if (failingCount > 0) {
+            clauses.add(Formats.formatCount(failingCount, "earlier finding") + " failed again");
+        }
+        if (countMissingReruns() > 0) {
+            clauses.add("no rerun gave an answer for " + Formats.formatCount(countMissingReruns(), "earlier finding"));
+        }
+        if (clauses.isEmpty()) {
             return verdict;
         }
-        String failures = Formats.formatCount(count, "earlier finding") + " failed again outside this campaign's scope";
+        String reruns = String.join(" and ", clauses) + " outside this campaign's scope";
         return result.verdict() == Verdict.NO_BUG
-                ? "STILL FAILING: " + failures + "; within it, " + verdict.substring(verdict.indexOf(':') + 2)
-                : verdict + "; " + failures;
+                ? (failingCount > 0 ? "STILL FAILING: " : "INCOMPLETE: ") + reruns + "; within it, "
+                        + verdict.substring(verdict.indexOf(':') + 2)
+                : verdict + "; " + reruns;
     }
 }

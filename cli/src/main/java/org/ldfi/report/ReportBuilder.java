@@ -1,6 +1,7 @@
 package org.ldfi.report;
 
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -102,6 +103,9 @@ public final class ReportBuilder {
         CallGraph graph = new CallGraph(Stream.of(modelCalls, diagnoses.calls(), scan.realCalls())
                 .flatMap(Collection::stream)
                 .toList());
+        List<Report.AbsentFinding> absentFindings = listAbsentFindings(directory, result, modelCalls);
+        List<Acceptance> unusedAcceptances = new ArrayList<>(accepted.getUnusedAcceptances());
+        absentFindings.forEach(absent -> unusedAcceptances.remove(absent.acceptance()));
         return new Report(
                 result,
                 groups.rankProblems(
@@ -113,8 +117,8 @@ public final class ReportBuilder {
                 entries,
                 comparison,
                 buildMap(directory, result, graph, setsOfAnyRequest.join(), scan, entries),
-                accepted.getUnusedAcceptances(),
-                listAbsentFindings(directory, result),
+                unusedAcceptances,
+                absentFindings,
                 InferredLineageText.describeServices(directory));
     }
 
@@ -138,18 +142,30 @@ public final class ReportBuilder {
         return builder.build(result);
     }
 
-    private List<Report.AbsentFinding> listAbsentFindings(CampaignDirectory directory, CampaignResult result) {
+    private List<Report.AbsentFinding> listAbsentFindings(
+            CampaignDirectory directory, CampaignResult result, List<CallSite> modelCalls) {
+        List<Change> changes = comparison == null ? List.of() : comparison.changes();
+        List<FindingRecord> openFindings = changes.stream()
+                .filter(Change::needsAcceptance)
+                .map(Change::finding)
+                .toList();
+        AcceptanceTable accepted =
+                new AcceptanceTable(acceptances, openFindings, new ProblemGroups(openFindings, modelCalls), today);
+        ProblemGroups groups =
+                new ProblemGroups(changes.stream().map(Change::finding).toList(), modelCalls);
         Set<String> ids = result.findings().stream().map(FindingRecord::id).collect(Collectors.toSet());
-        return Stream.ofNullable(comparison)
-                .flatMap(present -> present.changes().stream())
+        return changes.stream()
                 .filter(change -> !ids.contains(change.finding().id()))
                 .map(change -> new Report.AbsentFinding(
                         change,
                         CauseSentence.describeCause(change.finding()),
-                        change.status() == Comparison.Status.ONGOING
+                        change.status().isFailing()
                                 ? Formats.formatReplayCommand(
                                         directory.getPath(), change.finding().id())
-                                : ""))
+                                : "",
+                        groups.listProblemIds(change.finding()),
+                        accepted.findAcceptance(change.finding()),
+                        accepted.isAccepted(change.finding())))
                 .toList();
     }
 

@@ -10,12 +10,18 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
 import org.ldfi.model.Target;
+import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.Rerunner;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
 
@@ -37,6 +43,20 @@ class ProvisionalCampaignTest {
 
         assertThat(reported.getExperimentCount()).isEqualTo(30);
         assertThat(reported.getRoundCount()).isEqualTo(6);
+    }
+
+    @Test
+    void rerunsOfEarlierFindingsRepeatUntilTheirAnswersAreFinal() {
+        ProvisionalCampaign campaign =
+                new ProvisionalCampaign(new TwiceInvalidAnswers(), new PrintWriter(Writer.nullWriter()));
+        AtomicInteger attemptCount = new AtomicInteger();
+        Experiment experiment = new Experiment(1, Request.EMPTY, FaultSet.EMPTY);
+        Rerunner rerunner = experiments -> List.of(
+                new Comparison.Rerun(experiment, "", true, "attempt " + attemptCount.incrementAndGet(), "", null));
+
+        assertThat(campaign.wrapRerunner(rerunner, new RunDeadline(0, () -> 0)).rerunExperiments(List.of(experiment)))
+                .extracting(Comparison.Rerun::reason)
+                .containsExactly("attempt 3");
     }
 
     private static final class TwiceInvalidAnswers implements TargetFactory, ProvisionalAnswers {

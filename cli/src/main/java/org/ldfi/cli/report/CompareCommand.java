@@ -8,6 +8,7 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.report.compare.CampaignComparer;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.TraceRerunner;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -40,9 +41,14 @@ public final class CompareCommand extends Subcommand {
     public Integer call() {
         CampaignDirectory baseline = CampaignDirectory.open(oldPath);
         CampaignDirectory current = CampaignDirectory.open(newPath);
-        Comparison comparison = DirectoryTraces.useSource(
-                current, false, source -> CampaignComparer.compareCampaigns(baseline, current, source));
         CampaignResult result = current.readResult();
+        Comparison comparison = DirectoryTraces.useSource(
+                current,
+                false,
+                source -> CampaignComparer.compareCampaigns(
+                        baseline,
+                        current,
+                        new TraceRerunner(source, result.scope().targetVersion())));
         if (isJson) {
             getOut().println(StoreJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(comparison));
         } else {

@@ -27,8 +27,8 @@ final class DirectoryTraces {
         }
         TargetSpec spec = TargetSpec.fromJson(encodedSpec);
         if (spec.runsCommands() && !mayRunCommands) {
-            return action.apply(
-                    TraceSource.ofUnavailableTarget("the target was not started again; 'ldfi report' starts it"));
+            return action.apply(TraceSource.ofUnavailableTarget(
+                    "the target was not started again; 'ldfi report' starts it if you name it"));
         }
         return useSource(directory, spec, action);
     }

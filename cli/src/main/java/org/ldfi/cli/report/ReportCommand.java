@@ -21,8 +21,8 @@ import picocli.CommandLine.Parameters;
         footer = {
             "",
             "Without --baseline or --accepted, it keeps those of the last report.",
-            "It starts the campaign's target only for traces that DIR lacks.",
-            "Name a target only if the campaign ran on one that is registered on a cluster.",
+            "It runs no command that DIR holds. For traces and reruns that DIR lacks, name the campaign's",
+            "target with --target-command or --services.",
             "The exit code is that of run."
         })
 public final class ReportCommand extends Subcommand {
@@ -44,15 +44,20 @@ public final class ReportCommand extends Subcommand {
     private int rewriteReports(CampaignDirectory directory) {
         reportOptions.validateInputs(path);
         TargetSpec spec = targetOptions.findSpec();
-        if (spec != null && !directory.readManifest().targetSpec().isEmpty()) {
-            throw new InputException(path + ": the directory pins its own target, so this command takes no other");
+        String pinnedSpec = directory.readManifest().targetSpec();
+        if (spec != null
+                && !pinnedSpec.isEmpty()
+                && !(spec.runsCommands() && spec.getClass().isInstance(TargetSpec.fromJson(pinnedSpec)))) {
+            throw new InputException(
+                    path
+                            + ": the directory pins its own target, so this command takes no mesh and no target of another kind");
         }
         Function<TraceSource, Report> writer = source -> reportOptions.rewriteReports(directory, source);
         Report report = spec == null
-                ? DirectoryTraces.useSource(directory, true, writer)
+                ? DirectoryTraces.useSource(directory, false, writer)
                 : DirectoryTraces.useSource(directory, spec, writer);
         ResultSummary.printVerdict(report, path, getOut());
         ReportOptions.printStatuses(report, getOut());
-        return ExitCode.ofCampaign(report.result().stopReason(), report.countUnacceptedFindings());
+        return ExitCode.ofReport(report);
     }
 }

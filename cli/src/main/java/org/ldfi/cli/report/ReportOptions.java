@@ -8,9 +8,12 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
@@ -19,7 +22,9 @@ import org.ldfi.report.ReportBuilder;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.CampaignComparer;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.compare.StoredAcceptances;
+import org.ldfi.report.compare.TraceRerunner;
 import org.ldfi.report.compare.WarmStart;
 import org.ldfi.report.format.FindingText;
 import org.ldfi.report.format.HtmlReport;
@@ -29,6 +34,7 @@ import org.ldfi.report.problem.Problem;
 import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.TraceRecorder;
 import org.ldfi.report.trace.TraceSource;
@@ -52,15 +58,16 @@ public final class ReportOptions {
     private @Nullable Path acceptedFile;
 
     private final TraceRecorder recorder = new TraceRecorder();
+    private List<Acceptance> givenAcceptances = List.of();
+    private @Nullable Comparison pendingComparison;
     private @Nullable TargetFactory attachedFactory;
     private @Nullable TargetSpec attachedMesh;
 
-    /** Reads both inputs, so that a mistake in them is reported before a campaign starts. */
+    /** Reads both inputs, so that a mistake in them is reported before a campaign starts. A later edit of the accepted findings has no effect. */
     public void validateInputs(Path outputPath) {
-        readAcceptances();
+        givenAcceptances = acceptedFile == null ? List.of() : AcceptedFindingsFile.read(acceptedFile);
         if (baselinePath != null) {
-            CampaignDirectory baseline = CampaignDirectory.open(baselinePath);
-            baseline.readResult();
+            pendingComparison = Comparison.createPending(CampaignDirectory.open(baselinePath));
             if (baselinePath
                     .toAbsolutePath()
                     .normalize()
@@ -68,6 +75,14 @@ public final class ReportOptions {
                 throw new InputException("--baseline " + baselinePath + " is the output directory itself");
             }
         }
+    }
+
+    /** Stores both inputs with the result, so that a command that ends before its reports still carries the open findings. */
+    public void attachInputs(CampaignDirectoryWriter writer) {
+        writer.attachDocument(CampaignDirectory.ACCEPTANCES_FILE, new StoredAcceptances(givenAcceptances));
+        Optional.ofNullable(pendingComparison)
+                .or(() -> Comparison.readPending(writer.getDirectory()))
+                .ifPresent(pending -> writer.attachDocument(Comparison.FILE_NAME, pending));
     }
 
     /** Returns {@code options} with the baseline's guesses, which the campaign runs first. */
@@ -89,11 +104,17 @@ public final class ReportOptions {
         attachedMesh = mesh;
     }
 
-    /** Writes the reports of a campaign that has just ended. After a budget or a cancellation, no command runs again. */
-    public Report writeReports(CampaignDirectory directory) {
+    /**
+     * Writes the reports of a campaign that has just ended. After a budget or a cancellation, no command runs again.
+     *
+     * @param remainingMs gives the time that is left for runs of the target
+     * @param rerunnerAdapter gives the campaign's rerunner from the one that uses this machine's traces
+     */
+    public Report writeReports(
+            CampaignDirectory directory, LongSupplier remainingMs, UnaryOperator<Rerunner> rerunnerAdapter) {
         boolean mayRunCommands = directory.readResult().stopReason() == StopReason.COMPLETE;
-        Function<TraceSource, Report> writer =
-                source -> writeReports(directory, source.withRecorder(recorder), readAcceptances());
+        Function<TraceSource, Report> writer = source -> writeReports(
+                directory, source.withTimeLimit(remainingMs).withRecorder(recorder), rerunnerAdapter, givenAcceptances);
         if (attachedMesh != null) {
             return DirectoryTraces.useSource(directory, attachedMesh, writer);
         }
@@ -105,12 +126,28 @@ public final class ReportOptions {
     /** Writes the reports again. Without {@code --accepted}, the accepted findings of the last reports still apply. */
     Report rewriteReports(CampaignDirectory directory, TraceSource source) {
         return writeReports(
-                directory, source, acceptedFile == null ? StoredAcceptances.read(directory) : readAcceptances());
+                directory,
+                source,
+                UnaryOperator.identity(),
+                acceptedFile == null ? StoredAcceptances.read(directory) : givenAcceptances);
     }
 
-    private Report writeReports(CampaignDirectory directory, TraceSource source, List<Acceptance> acceptances) {
+    private Report writeReports(
+            CampaignDirectory directory,
+            TraceSource source,
+            UnaryOperator<Rerunner> rerunnerAdapter,
+            List<Acceptance> acceptances) {
         new StoredAcceptances(acceptances).write(directory);
-        Report report = buildReport(directory, source, acceptances);
+        Rerunner rerunner = rerunnerAdapter.apply(
+                new TraceRerunner(source, directory.readResult().scope().targetVersion()));
+        Comparison comparison = baselinePath == null
+                ? CampaignComparer.completeComparison(directory, rerunner).orElse(null)
+                : CampaignComparer.compareCampaigns(CampaignDirectory.open(baselinePath), directory, rerunner);
+        if (comparison != null) {
+            comparison.write(directory);
+        }
+        Report report =
+                new ReportBuilder(comparison, acceptances, LocalDate.now(ZoneOffset.UTC)).build(directory, source);
         new ProblemFile(report.problems()).write(directory);
         Path path = directory.getPath();
         AtomicFiles.write(path.resolve(HtmlReport.FILE_NAME), output -> HtmlReport.write(report, output));
@@ -131,7 +168,7 @@ public final class ReportOptions {
                 .forEach(absent -> out.println("  still fails: " + sanitizeText(absent.replay())));
         // An entry for a problem covers many findings, and gets one line.
         Set<String> lines = new LinkedHashSet<>();
-        for (Report.Entry entry : report.entries()) {
+        for (Report.Item entry : report.listItems()) {
             Acceptance acceptance = entry.acceptance();
             if (acceptance != null) {
                 String id = acceptance.id().startsWith(Problem.ID_PREFIX)
@@ -146,18 +183,5 @@ public final class ReportOptions {
             out.println("\nAccepted findings:");
             lines.forEach(line -> out.println("  " + sanitizeText(line)));
         }
-    }
-
-    private Report buildReport(CampaignDirectory directory, TraceSource source, List<Acceptance> acceptances) {
-        if (baselinePath != null) {
-            CampaignComparer.compareCampaigns(CampaignDirectory.open(baselinePath), directory, source)
-                    .write(directory);
-        }
-        return new ReportBuilder(Comparison.read(directory).orElse(null), acceptances, LocalDate.now(ZoneOffset.UTC))
-                .build(directory, source);
-    }
-
-    private List<Acceptance> readAcceptances() {
-        return acceptedFile == null ? List.of() : AcceptedFindingsFile.read(acceptedFile);
     }
 }

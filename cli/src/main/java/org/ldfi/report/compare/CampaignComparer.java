@@ -1,5 +1,6 @@
 package org.ldfi.report.compare;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,8 +8,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Request;
 import org.ldfi.report.compare.Comparison.Change;
@@ -18,7 +23,7 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
-import org.ldfi.report.trace.TraceSource;
+import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 
@@ -30,115 +35,144 @@ public final class CampaignComparer {
     private static final Comparator<Change> CHANGE_ORDER = Comparator.comparing(Change::status)
             .thenComparing(change -> change.finding().faults());
 
-    private final CampaignDirectory baseline;
-    private final CampaignResult baselineResult;
+    private final Comparison pending;
+    private final Path path;
     private final CampaignResult result;
     private final Coverage coverage;
     private final long coldExperimentCount;
     private final List<Change> presentChanges = new ArrayList<>();
     /** The baseline's open findings that the current campaign does not list. */
-    private final List<Change> absentChanges;
+    private final Map<String, Change> absentChangesById = new LinkedHashMap<>();
 
     private final Set<String> failingSetIds = new HashSet<>();
     /** For an absent finding, the finding that now fails the request with a subset of its faults. */
     private final Map<String, String> maskingIdsById = new HashMap<>();
 
-    private CampaignComparer(CampaignDirectory baseline, CampaignDirectory current) {
-        this.baseline = baseline;
-        this.baselineResult = baseline.readResult();
+    private CampaignComparer(Comparison pending, @Nullable CampaignDirectory baseline, CampaignDirectory current) {
+        this.pending = pending;
+        this.path = current.getPath();
         this.result = current.readResult();
         SearchOptions options = current.readManifest().options();
         this.coverage = new Coverage(result, options);
         this.coldExperimentCount =
-                WarmStart.readColdExperimentCount(options.warmStart().isEmpty() ? current : baseline);
-
-        Map<String, Change> openChangesById = readOpenChanges();
-        Coverage baselineCoverage =
-                new Coverage(baselineResult, baseline.readManifest().options());
-        Map<String, String> formerIdsById = FormerIds.findFormerIds(baseline, current);
+                options.warmStart().isEmpty() ? result.experimentCount() : pending.coldExperimentCount();
+        pending.changes()
+                .forEach(change -> absentChangesById.put(change.finding().id(), change));
+        Optional<Coverage> baselineCoverage = Optional.ofNullable(baseline)
+                .map(directory -> new Coverage(
+                        directory.readResult(), directory.readManifest().options()));
+        Map<String, String> formerIdsById = baseline == null ? Map.of() : FormerIds.findFormerIds(baseline, current);
         Set<String> presentIds = new HashSet<>(formerIdsById.values());
         for (FindingRecord finding : result.findings()) {
             presentIds.add(finding.id());
-            Change earlier =
-                    openChangesById.getOrDefault(finding.id(), openChangesById.get(formerIdsById.get(finding.id())));
+            Change earlier = absentChangesById.getOrDefault(
+                    finding.id(), absentChangesById.get(formerIdsById.get(finding.id())));
             presentChanges.add(
                     earlier == null
                             ? createNewChange(finding, baselineCoverage)
                             : new Change(Status.ONGOING, finding, earlier.firstSeenAt(), ""));
         }
-        openChangesById.keySet().removeAll(presentIds);
-        this.absentChanges = List.copyOf(openChangesById.values());
-        if (!absentChanges.isEmpty()) {
+        absentChangesById.keySet().removeAll(presentIds);
+        if (!absentChangesById.isEmpty()) {
             FailingSetDiagram sets = current.readFailingSets();
             sets.countSets((label, size, count) -> failingSetIds.add(label.findingId()));
-            absentChanges.forEach(change -> recordMaskingId(change.finding(), sets, options.requests()));
+            absentChangesById.values().forEach(change -> recordMaskingId(change.finding(), sets, options.requests()));
         }
     }
 
-    /** Compares the campaigns. Reruns come from {@code current}'s stored comparison, or else from {@code source}. */
+    /** Compares the campaigns. Reruns come from {@code current}'s stored comparison, or else from {@code rerunner}. */
     public static Comparison compareCampaigns(
-            CampaignDirectory baseline, CampaignDirectory current, TraceSource source) {
-        CampaignComparer comparer = new CampaignComparer(baseline, current);
-        List<Rerun> reruns =
-                new ArrayList<>(Comparison.read(current).map(Comparison::reruns).orElse(List.of()));
-        List<Experiment> experiments = new ArrayList<>(comparer.selectReruns());
-        reruns.forEach(rerun -> experiments.remove(rerun.experiment()));
-        String targetVersion = comparer.result.scope().targetVersion();
-        source.mapTraces(experiments, trace -> Rerun.of(trace, targetVersion))
-                .forEach(rerun -> rerun.ifPresent(reruns::add));
-        return comparer.createComparison(reruns);
+            CampaignDirectory baseline, CampaignDirectory current, Rerunner rerunner) {
+        return new CampaignComparer(Comparison.createPending(baseline), baseline, current)
+                .createComparison(current, rerunner);
     }
 
     /**
-     * Returns the experiments whose rerun would settle an unknown status. There are none after a budget or a cancellation
-     * ended the campaign, and none with a fault that its options exclude.
+     * Returns the stored comparison of {@code current}, if it has one. One that is pending, outdated or short of reruns is
+     * made again from the findings that it carries, so the baseline's directory need not exist.
      */
-    private List<Experiment> selectReruns() {
-        if (result.stopReason() != StopReason.COMPLETE) {
-            return List.of();
-        }
-        return absentChanges.stream()
-                .map(change -> change.finding().toExperiment())
-                .filter(experiment -> coverage.findGap(experiment).isPresent()
-                        && coverage.findExclusion(experiment.faults()).isEmpty())
-                .toList();
+    public static Optional<Comparison> completeComparison(CampaignDirectory current, Rerunner rerunner) {
+        return Comparison.read(current)
+                .filter(stored -> stored.changes().stream().noneMatch(Change::rerunMissing))
+                .or(() -> Comparison.readPending(current)
+                        .map(pending ->
+                                new CampaignComparer(pending, null, current).createComparison(current, rerunner)));
     }
 
-    private Comparison createComparison(List<Rerun> reruns) {
-        List<Change> changes = new ArrayList<>(presentChanges);
-        for (Change earlier : absentChanges) {
-            Experiment experiment = earlier.finding().toExperiment();
-            Optional<Rerun> rerun = reruns.stream()
-                    .filter(candidate -> candidate.experiment().equals(experiment))
-                    .findFirst();
-            changes.add(judgeAbsence(earlier, rerun));
+    /** No rerun follows a budget or a cancellation, and none has a fault that the campaign's options exclude. */
+    private boolean needsRerun(Experiment experiment) {
+        return result.stopReason() == StopReason.COMPLETE
+                && coverage.findGap(experiment).isPresent()
+                && coverage.findExclusion(experiment.faults()).isEmpty();
+    }
+
+    private List<Rerun> collectReruns(CampaignDirectory current, Rerunner rerunner) {
+        List<Rerun> reruns =
+                new ArrayList<>(Comparison.read(current).map(Comparison::reruns).orElse(List.of()));
+        reruns.removeIf(rerun -> rerun.cause() == null && !rerun.findingId().isEmpty());
+        List<Experiment> experiments = absentChangesById.values().stream()
+                .map(change -> change.finding().toExperiment())
+                .filter(experiment ->
+                        needsRerun(experiment) && reruns.stream().noneMatch(rerun -> rerun.isAnswerFor(experiment)))
+                .distinct()
+                .toList();
+        if (!experiments.isEmpty()) {
+            reruns.addAll(rerunner.rerunExperiments(experiments));
         }
-        changes.sort(CHANGE_ORDER);
+        return reruns;
+    }
+
+    private Comparison createComparison(CampaignDirectory current, Rerunner rerunner) {
+        List<Rerun> reruns = collectReruns(current, rerunner);
+        Map<String, Change> changesById = new LinkedHashMap<>();
+        presentChanges.forEach(change -> changesById.put(change.finding().id(), change));
+        for (Change earlier : absentChangesById.values()) {
+            Change change = judgeAbsence(earlier, reruns);
+            changesById.putIfAbsent(change.finding().id(), change);
+        }
+        for (Rerun rerun : reruns) {
+            if (rerun.cause() != null) {
+                changesById.putIfAbsent(
+                        rerun.findingId(),
+                        new Change(
+                                Status.NEW,
+                                createFinding(rerun),
+                                result.startedAt(),
+                                "It is outside this campaign's scope, and failed the rerun of an earlier finding."));
+            }
+        }
         return new Comparison(
-                baseline.getPath().toString(),
-                baselineResult.startedAt(),
+                pending.baseline(),
+                pending.baselineStartedAt(),
                 result.experimentCount(),
                 coldExperimentCount,
-                changes,
+                changesById.values().stream().sorted(CHANGE_ORDER).toList(),
                 reruns);
     }
 
-    /** Returns the baseline's findings, with those of earlier campaigns that it did not show to be resolved. */
-    private Map<String, Change> readOpenChanges() {
-        Map<String, Change> changesById = new LinkedHashMap<>();
-        Comparison.read(baseline).stream()
-                .flatMap(comparison -> comparison.changes().stream())
-                .filter(change -> change.status() != Status.RESOLVED)
-                .forEach(change -> changesById.put(change.finding().id(), change));
-        for (FindingRecord finding : baselineResult.findings()) {
-            changesById.putIfAbsent(finding.id(), new Change(Status.NEW, finding, baselineResult.startedAt(), ""));
-        }
-        return changesById;
+    /** Returns the finding of a failed rerun, which shows one set and one request. */
+    private FindingRecord createFinding(Rerun rerun) {
+        Cause cause = Objects.requireNonNull(rerun.cause());
+        Experiment experiment = rerun.experiment();
+        return new FindingRecord(
+                rerun.findingId(),
+                cause.kind(),
+                rerun.reason(),
+                cause,
+                experiment.faults(),
+                experiment.seed(),
+                experiment.request(),
+                0,
+                1,
+                1,
+                1.0 / result.scope().requestCount(),
+                rerun.evidenceDigest(),
+                Formats.formatReplayCommand(path, rerun.findingId()));
     }
 
-    private Change createNewChange(FindingRecord finding, Coverage baselineCoverage) {
+    private Change createNewChange(FindingRecord finding, Optional<Coverage> baselineCoverage) {
         String explanation = baselineCoverage
-                .findGap(finding.toExperiment())
+                .flatMap(known -> known.findGap(finding.toExperiment()))
                 .map(gap -> "The baseline may have missed it: " + gap + ".")
                 .orElse("");
         return new Change(Status.NEW, finding, result.startedAt(), explanation);
@@ -152,16 +186,27 @@ public final class CampaignComparer {
                 .ifPresent(set -> maskingIdsById.put(finding.id(), set.findingId()));
     }
 
-    private Change judgeAbsence(Change earlier, Optional<Rerun> rerun) {
+    private Change judgeAbsence(Change earlier, List<Rerun> reruns) {
         FindingRecord finding = earlier.finding();
-        if (rerun.isPresent() && rerun.get().findingId().equals(finding.id())) {
-            Rerun run = rerun.get();
+        List<Rerun> ownReruns = reruns.stream()
+                .filter(run -> run.isAnswerFor(finding.toExperiment()))
+                .toList();
+        // The rerun of another finding can show this cause too.
+        Optional<Rerun> sameFailure = Stream.concat(ownReruns.stream(), reruns.stream())
+                .filter(run -> run.findingId().equals(finding.id()))
+                .findFirst()
+                .or(() -> ownReruns.stream()
+                        .filter(run -> run.cause() != null
+                                && finding.id().equals(run.cause().formerId()))
+                        .findFirst());
+        if (sameFailure.isPresent()) {
             return new Change(
                     Status.ONGOING,
-                    run.evidenceDigest().isEmpty() ? finding : finding.withFailure(run.reason(), run.evidenceDigest()),
+                    createFinding(sameFailure.get()),
                     earlier.firstSeenAt(),
                     "It is outside this campaign's scope, and a rerun still fails.");
         }
+        Optional<Rerun> rerun = ownReruns.stream().findFirst();
         if (failingSetIds.contains(finding.id())) {
             return withStatus(earlier, Status.UNKNOWN, "This campaign predicted it, and ended before confirming it.");
         }
@@ -179,13 +224,15 @@ public final class CampaignComparer {
                     "This campaign is complete up to size " + result.completeUpTo()
                             + " for its seed and request, and its fault set no longer fails.");
         }
-        // A renamed step also makes the old set pass. Only a complete search would find the renamed set.
-        if (rerun.isPresent()
-                && (rerun.get().allFaultsInjected()
-                        || coverage.findSizeGap(finding.faults()).isEmpty())) {
+        // A renamed step or other routing also makes the old set pass, while the defect remains under another set.
+        if (rerun.isPresent() && rerun.get().allFaultsInjected()) {
             return withStatus(earlier, Status.RESOLVED, "Its fault set, seed and request ran again and passed.");
         }
-        return withStatus(earlier, Status.UNKNOWN, "This campaign does not cover it: " + gap.get() + ".");
+        boolean isRerunMissing = rerun.isEmpty() && needsRerun(finding.toExperiment());
+        String explanation = "This campaign does not cover it: " + gap.get() + "."
+                + (rerun.isPresent() ? " A rerun did not reach its faults." : "")
+                + (isRerunMissing ? " No rerun gave an answer." : "");
+        return new Change(Status.UNKNOWN, finding, earlier.firstSeenAt(), explanation, isRerunMissing);
     }
 
     private static Change withStatus(Change earlier, Status status, String explanation) {

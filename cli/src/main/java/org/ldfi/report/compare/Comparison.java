@@ -1,29 +1,32 @@
 package org.ldfi.report.compare;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.OptionalKey;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.store.VersionedJson;
-import org.ldfi.report.trace.RunNode;
-import org.ldfi.report.trace.Trace;
 import org.ldfi.solver.Finding;
 
 /**
  * The content of {@code comparison.json}: the status of every finding of a campaign and of its baseline.
  *
  * @param baseline the baseline's directory, as the user named it
- * @param experimentCount that of the compared campaign, which grows when it is resumed
+ * @param experimentCount that of the compared campaign, which grows when it is resumed; -1 in a <i>pending</i> comparison, which
+ *     only carries the baseline's open findings
  * @param coldExperimentCount that of the latest campaign without a warm start: this one, or one of its baselines
  * @param changes sorted by status, then by the size of the fault set
  * @param reruns the baseline's experiments that ran again on this campaign's target
@@ -37,68 +40,142 @@ public record Comparison(
         List<Rerun> reruns) {
     public static final String FILE_NAME = CampaignDirectory.COMPARISON_FILE;
 
+    private static final long PENDING_COUNT = -1;
+
     public enum Status {
         NEW,
         ONGOING,
         /** The baseline has the finding, and this campaign has no evidence for or against it. */
         UNKNOWN,
-        RESOLVED
+        RESOLVED;
+
+        /** Returns whether the finding failed on this campaign's target. */
+        public boolean isFailing() {
+            return this == NEW || this == ONGOING;
+        }
     }
 
     /**
      * @param finding this campaign's record if it has one, otherwise the baseline's
      * @param firstSeenAt the start of the first campaign, in the chain of baselines, that had the finding
      * @param explanation the evidence for {@code status}; empty if the two lists of findings show it
+     * @param rerunMissing whether the status needs a rerun, and none gave an answer
      */
-    public record Change(Status status, FindingRecord finding, Instant firstSeenAt, String explanation) {}
+    public record Change(
+            Status status,
+            FindingRecord finding,
+            Instant firstSeenAt,
+            String explanation,
+            @OptionalKey boolean rerunMissing) {
+        Change(Status status, FindingRecord finding, Instant firstSeenAt, String explanation) {
+            this(status, finding, firstSeenAt, explanation, false);
+        }
+
+        /** Returns whether the finding keeps the exit code from 0, unless it is accepted. */
+        public boolean needsAcceptance() {
+            return status.isFailing() || rerunMissing;
+        }
+    }
 
     /**
      * @param findingId the id of the run's cause; empty if it passed
      * @param allFaultsInjected whether the run reached every fault of {@code experiment}
      * @param reason that of the run's judgement; empty if a release before 0.3.0 stored the rerun
      * @param evidenceDigest as {@code reason}
+     * @param cause null if it passed, or a release before 0.4.0 stored the rerun
      */
     public record Rerun(
             Experiment experiment,
             String findingId,
             boolean allFaultsInjected,
             @OptionalKey String reason,
-            @OptionalKey String evidenceDigest) {
-        /** Returns nothing if the target gave no answer, or is not the {@code targetVersion} that the campaign pins. */
-        static Optional<Rerun> of(Trace trace, @Nullable String targetVersion) {
-            Judgement judgement = trace.judgement();
-            if (judgement == null || (targetVersion != null && !targetVersion.equals(judgement.targetVersion()))) {
-                return Optional.empty();
-            }
-            RunNode root = trace.root();
-            return Optional.of(new Rerun(
-                    trace.experiment(),
+            @OptionalKey String evidenceDigest,
+            @OptionalKey @Nullable Cause cause) {
+        public static Rerun of(Experiment experiment, Judgement judgement, boolean allFaultsInjected) {
+            return new Rerun(
+                    experiment,
                     judgement.cause() == null ? "" : Finding.computeId(judgement.cause()),
-                    root != null
-                            && root.collectFaults().equals(trace.experiment().faults()),
+                    allFaultsInjected,
                     judgement.reason(),
-                    StoreJson.formatDigest(judgement.evidenceDigest())));
+                    StoreJson.formatDigest(judgement.evidenceDigest()),
+                    judgement.cause());
+        }
+
+        /** Returns whether this is a run of {@code other}, or a failed run of a subset of its faults. */
+        boolean isAnswerFor(Experiment other) {
+            return experiment.equals(other)
+                    || (cause != null
+                            && experiment.seed() == other.seed()
+                            && experiment.request().equals(other.request())
+                            && other.faults()
+                                    .faults()
+                                    .containsAll(experiment.faults().faults()));
         }
     }
 
-    /** Returns the stored comparison, unless the campaign has gone on since it was written. */
+    /** Returns the pending comparison with the findings of {@code baseline}, and the earlier ones that it did not resolve. */
+    public static Comparison createPending(CampaignDirectory baseline) {
+        CampaignResult result = baseline.readResult();
+        Map<String, Change> changesById = new LinkedHashMap<>();
+        read(baseline).or(() -> readPending(baseline)).stream()
+                .flatMap(comparison -> comparison.changes.stream())
+                .filter(change -> change.status() != Status.RESOLVED)
+                .forEach(change -> changesById.put(change.finding().id(), change));
+        for (FindingRecord finding : result.findings()) {
+            Change earlier = changesById.get(finding.id());
+            changesById.put(
+                    finding.id(),
+                    new Change(
+                            Status.ONGOING, finding, earlier == null ? result.startedAt() : earlier.firstSeenAt(), ""));
+        }
+        return createPending(
+                baseline.getPath().toString(),
+                result.startedAt(),
+                WarmStart.readColdExperimentCount(baseline),
+                changesById.values().stream());
+    }
+
+    private static Comparison createPending(
+            String baseline, Instant startedAt, long coldExperimentCount, Stream<Change> openChanges) {
+        List<Change> changes = openChanges
+                .map(change ->
+                        new Change(Status.UNKNOWN, change.finding(), change.firstSeenAt(), "It is not compared yet."))
+                .toList();
+        return new Comparison(baseline, startedAt, PENDING_COUNT, coldExperimentCount, changes, List.of());
+    }
+
+    /** Returns the stored comparison as a pending one, which holds for every state of the campaign. */
+    public static Optional<Comparison> readPending(CampaignDirectory directory) {
+        return readFile(directory)
+                .map(stored -> createPending(
+                        stored.baseline,
+                        stored.baselineStartedAt,
+                        stored.coldExperimentCount,
+                        stored.changes.stream().filter(change -> change.status() != Status.NEW)));
+    }
+
+    /** Returns the stored comparison, unless it is pending or the campaign has gone on since it was written. */
     public static Optional<Comparison> read(CampaignDirectory directory) {
-        Path file = directory.getPath().resolve(FILE_NAME);
-        return Optional.of(file)
-                .filter(Files::exists)
-                .map(path -> VersionedJson.readDocument(path, Comparison.class))
+        return readFile(directory)
                 .filter(comparison ->
                         comparison.experimentCount == directory.readResult().experimentCount());
     }
 
-    /** Returns the finding of the campaign that {@code id} names, or else the earlier one that failed again on its target. */
+    private static Optional<Comparison> readFile(CampaignDirectory directory) {
+        return Optional.of(directory.getPath().resolve(FILE_NAME))
+                .filter(Files::exists)
+                .map(path -> VersionedJson.readDocument(path, Comparison.class));
+    }
+
+    /** Returns the finding whose id starts with {@code id}, among the campaign's and those that reruns showed on its target. */
     public static FindingRecord readFinding(CampaignDirectory directory, String id) {
-        return read(directory).stream()
-                .flatMap(comparison -> comparison.getChanges(Status.ONGOING).stream())
-                .map(Change::finding)
-                .filter(finding -> finding.id().equals(id))
-                .findFirst()
-                .orElseGet(() -> directory.readFinding(id));
+        return directory.readFinding(
+                id,
+                read(directory).stream()
+                        .flatMap(comparison -> comparison.changes.stream())
+                        .filter(change -> change.status().isFailing())
+                        .map(Change::finding)
+                        .toList());
     }
 
     public void write(CampaignDirectory directory) {

@@ -1,5 +1,8 @@
 package org.ldfi.report.format;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +46,7 @@ public final class FindingText {
         addField(
                 lines,
                 "affects",
-                ResultText.describeBound(result) + formatShare(finding.requestShare())
+                describeShare(finding.requestShare(), result)
                         + " of the sampled requests; this one has " + ResultText.describeBound(result)
                         + Formats.formatCount(finding.faultSetCount(), "minimal set"));
         lines.add("");
@@ -59,8 +62,21 @@ public final class FindingText {
         return finding.kind().getLabel() + ": " + ResultText.describeReason(finding.reason());
     }
 
-    /** Returns the share of affected requests, which never rounds to 0% or to 100%. */
-    static String formatShare(double share) {
+    /** Returns the share of affected requests, which is a lower bound unless the search of {@code result} is complete. */
+    static String describeShare(double share, CampaignResult result) {
+        String bound = ResultText.describeBound(result);
+        return bound.isEmpty() || share == 1
+                ? formatShare(share)
+                : bound
+                        + BigDecimal.valueOf(share)
+                                .movePointRight(2)
+                                .round(new MathContext(2, RoundingMode.DOWN))
+                                .toPlainString()
+                        + "%";
+    }
+
+    /** Never rounds to 0% or to 100%. */
+    private static String formatShare(double share) {
         double percentage = 100 * share;
         if (percentage < 1 || (percentage > 99 && percentage < 100)) {
             return percentage < 1 ? "under 1%" : "over 99%";
@@ -69,7 +85,7 @@ public final class FindingText {
     }
 
     /** Describes the entry's acceptance, or returns the empty string if it has none. */
-    public static String describeAcceptance(Report.Entry entry) {
+    public static String describeAcceptance(Report.Item entry) {
         Acceptance acceptance = entry.acceptance();
         if (acceptance == null) {
             return "";

@@ -70,14 +70,15 @@ public final class HtmlReport {
                     // JavaScript numbers do not hold every seed.
                     .put("seed", Long.toString(entry.finding().seed()))
                     .put("outcome_text", FindingText.describeOutcome(entry.finding()))
-                    .put("share_text", FindingText.formatShare(entry.finding().requestShare()))
+                    .put("share_text", FindingText.describeShare(entry.finding().requestShare(), result))
                     .put("acceptance_text", FindingText.describeAcceptance(entry));
         }
         for (int index = 0; index < report.problems().size(); index++) {
             ((ObjectNode) data.get("problems").get(index))
                     .put(
                             "share_text",
-                            FindingText.formatShare(report.problems().get(index).requestShare()));
+                            FindingText.describeShare(
+                                    report.problems().get(index).requestShare(), result));
         }
         data.put("bound_text", ResultText.describeBound(result));
         data.put("top_problem_count", Problem.TOP_COUNT);

@@ -18,6 +18,7 @@ import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import org.ldfi.report.Report;
+import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -29,7 +30,7 @@ import org.w3c.dom.Element;
 
 /**
  * Writes {@code junit.xml}: a failed test case for each finding, a skipped one if it is accepted, and one for the search
- * itself, which has an error if the search did not finish.
+ * itself, which has an error if the search did not finish. An earlier finding has a case if its rerun failed or is missing.
  */
 public final class JUnitReport {
     public static final String FILE_NAME = CampaignDirectory.JUNIT_FILE;
@@ -59,12 +60,14 @@ public final class JUnitReport {
 
     private static void addSuite(Element root, Report report) {
         CampaignResult result = report.result();
-        int failureCount = report.countUnacceptedFindings();
+        List<Report.Item> items = report.listItems();
         Element suite = addElement(root, "testsuite", "name", "ldfi");
-        suite.setAttribute("tests", Integer.toString(report.entries().size() + 1));
-        suite.setAttribute("failures", Integer.toString(failureCount));
-        suite.setAttribute("errors", report.isComplete() ? "0" : "1");
-        suite.setAttribute("skipped", Integer.toString(report.entries().size() - failureCount));
+        suite.setAttribute("tests", Integer.toString(items.size() + 1));
+        suite.setAttribute("failures", Long.toString(report.countUnacceptedFindings()));
+        suite.setAttribute("errors", Long.toString(report.countMissingReruns() + (report.isComplete() ? 0 : 1)));
+        suite.setAttribute(
+                "skipped",
+                Long.toString(items.stream().filter(Report.Item::accepted).count()));
         suite.setAttribute("time", BigDecimal.valueOf(result.durationMs(), 3).toPlainString());
         suite.setAttribute("timestamp", result.startedAt().toString());
 
@@ -87,21 +90,44 @@ public final class JUnitReport {
                             problemsByFindingId.get(entry.finding().id())),
                     result);
         }
+        report.absentFindings().stream()
+                .filter(absent -> absent.change().needsAcceptance())
+                .forEach(absent -> addAbsentFinding(suite, absent));
+    }
+
+    private static void addAbsentFinding(Element suite, Report.AbsentFinding absent) {
+        addTestCase(
+                suite,
+                absent,
+                absent.change().rerunMissing() ? "error" : "failure",
+                absent.change().explanation() + "\nFaults: " + absent.finding().faults() + "\n" + absent.replay());
     }
 
     private static void addFinding(Element suite, Report.Entry entry, Problem problem, CampaignResult result) {
+        String details = String.join("\n", FindingText.renderLines(entry.finding(), entry.diagnosis(), result));
+        addTestCase(
+                suite,
+                entry,
+                "failure",
+                details + "\n\n" + FindingText.describeProblem(problem) + "\n" + entry.replay());
+    }
+
+    private static void addTestCase(Element suite, Report.Item entry, String outcomeName, String details) {
         FindingRecord finding = entry.finding();
-        String name = finding.id() + " " + entry.title();
+        String name = finding.id() + " " + CauseSentence.formatTitle(finding.cause());
         // The search's test case has all of the time, so that the cases add up to the suite.
         Element testCase = addElement(suite, "testcase", "classname", "ldfi.findings", "name", name, "time", "0");
         String acceptance = FindingText.describeAcceptance(entry);
         Element outcome = entry.accepted()
                 ? addElement(testCase, "skipped", "message", acceptance)
-                : addElement(testCase, "failure", "type", finding.kind().getLabel(), "message", entry.sentence());
-        String details = String.join("\n", FindingText.renderLines(finding, entry.diagnosis(), result));
-        outcome.setTextContent(toXmlText(
-                (details + "\n\n" + FindingText.describeProblem(problem) + "\n" + entry.replay() + "\n" + acceptance)
-                        .strip()));
+                : addElement(
+                        testCase,
+                        outcomeName,
+                        "type",
+                        finding.kind().getLabel(),
+                        "message",
+                        CauseSentence.describeCause(finding));
+        outcome.setTextContent(toXmlText((details + "\n" + acceptance).strip()));
     }
 
     /** @param attributes alternating names and values */

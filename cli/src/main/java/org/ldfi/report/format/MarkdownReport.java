@@ -34,8 +34,8 @@ public final class MarkdownReport {
     public static void write(Report report, OutputStream output) throws IOException {
         MarkdownReport markdown = new MarkdownReport();
         markdown.addVerdict(report);
-        markdown.addProblems(report.problems());
-        markdown.addFindings(report.entries());
+        markdown.addProblems(report.problems(), report.result());
+        markdown.addFindings(report.entries(), report.result());
         markdown.addAbsentFindings(report.absentFindings());
         report.problems().stream()
                 .filter(problem -> !problem.accepted())
@@ -58,7 +58,7 @@ public final class MarkdownReport {
         }
     }
 
-    private void addProblems(List<Problem> problems) {
+    private void addProblems(List<Problem> problems, CampaignResult result) {
         addTable(
                 List.of("problem", "what goes wrong", "change", "faults", "requests", "findings"),
                 problems.stream()
@@ -67,13 +67,13 @@ public final class MarkdownReport {
                                 (problem.brokenInvariant() ? "Broken invariant. " : "") + problem.title() + ".",
                                 problem.change(),
                                 Integer.toString(problem.faultCount()),
-                                FindingText.formatShare(problem.requestShare()),
+                                FindingText.describeShare(problem.requestShare(), result),
                                 Integer.toString(problem.findingIds().size())))
                         .toList(),
                 Problem.TOP_COUNT);
     }
 
-    private void addFindings(List<Report.Entry> entries) {
+    private void addFindings(List<Report.Entry> entries, CampaignResult result) {
         List<List<String>> rows = new ArrayList<>();
         for (Report.Entry entry : entries) {
             Comparison.Change change = entry.change();
@@ -83,7 +83,7 @@ public final class MarkdownReport {
                     entry.finding().id(),
                     acceptance.isEmpty() ? status : status + ", " + acceptance,
                     Integer.toString(entry.finding().faults().size()),
-                    FindingText.formatShare(entry.finding().requestShare()),
+                    FindingText.describeShare(entry.finding().requestShare(), result),
                     entry.sentence()));
         }
         addTable(List.of("finding", "status", "faults", "requests", "cause"), rows, MAX_ROW_COUNT);
@@ -95,7 +95,10 @@ public final class MarkdownReport {
                 absentFindings.stream()
                         .map(absent -> List.of(
                                 absent.change().finding().id(),
-                                StoreJson.toLabel(absent.change().status()),
+                                StoreJson.toLabel(absent.change().status())
+                                        + (absent.acceptance() == null
+                                                ? ""
+                                                : ", " + FindingText.describeAcceptance(absent)),
                                 CauseSentence.formatTitle(
                                         absent.change().finding().cause()),
                                 absent.change().explanation()

@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.files.DirectoryLock;
 import org.ldfi.model.InputException;
@@ -88,7 +91,15 @@ public final class CampaignDirectory {
 
     /** Returns the finding with {@code id}, or the only one whose id starts with it. */
     public FindingRecord readFinding(String id) {
-        List<FindingRecord> findings = readResult().findings();
+        return readFinding(id, List.of());
+    }
+
+    /** As the other {@code readFinding}, but it also selects among {@code otherFindings}. */
+    public FindingRecord readFinding(String id, List<FindingRecord> otherFindings) {
+        Map<String, FindingRecord> findingsById = new LinkedHashMap<>();
+        Stream.concat(readResult().findings().stream(), otherFindings.stream())
+                .forEach(finding -> findingsById.putIfAbsent(finding.id(), finding));
+        List<FindingRecord> findings = List.copyOf(findingsById.values());
         List<FindingRecord> matches = findings.stream()
                 .filter(finding -> !id.isEmpty() && finding.id().startsWith(id))
                 .toList();

@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -28,6 +30,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     private final Path path;
     private final DirectoryLock lock;
     private final CampaignManifest requestedManifest;
+    private final Map<String, Object> attachedDocuments = new TreeMap<>();
     private CampaignManifest manifest;
 
     private CampaignDirectoryWriter(
@@ -80,6 +83,11 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         return CampaignDirectory.open(path);
     }
 
+    /** Makes {@link #writeResult} store {@code document} as file {@code name}, so that no result exists without it. */
+    public void attachDocument(String name, Object document) {
+        attachedDocuments.put(name, document);
+    }
+
     /**
      * Moves the campaign's state, result and reports to a new {@code earlier-N}, and returns that. The directory then holds
      * a campaign that has not begun, with a new submission key. Files that ldfi did not write stay.
@@ -115,6 +123,10 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         try (cleanup) {
             Files.createDirectories(staging);
             List<Path> files = writeDataFiles(staging, experiments, failingSets, lineageDeltas);
+            attachedDocuments.forEach((name, document) -> {
+                VersionedJson.writeDocument(staging.resolve(name), document);
+                files.add(staging.resolve(name));
+            });
             CampaignResult newResult = result.get();
             Path resultFile = staging.resolve(CampaignDirectory.RESULT_FILE);
             VersionedJson.writeDocument(resultFile, newResult);

@@ -41,24 +41,6 @@ public record FindingRecord(
         return evidenceDigest.equals(StoreJson.REAL_SERVICES_DIGEST);
     }
 
-    /** Returns this finding with the failure that a later run of its experiment gave. */
-    public FindingRecord withFailure(String newReason, String newEvidenceDigest) {
-        return new FindingRecord(
-                id,
-                kind,
-                newReason,
-                cause,
-                faults,
-                seed,
-                request,
-                requestIndex,
-                faultSetCount,
-                affectedRequestCount,
-                requestShare,
-                newEvidenceDigest,
-                replay);
-    }
-
     public Experiment toExperiment() {
         return new Experiment(seed, request, faults);
     }

@@ -11,6 +11,8 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.RunNotes;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
 
 /**
  * The outcome of asking for one experiment's full trace.
@@ -26,6 +28,8 @@ public record Trace(
         @Nullable RunNode root,
         String problem,
         List<Exchange> exchanges) {
+    private static final String NO_ANSWER = "the target gave no answer";
+
     public Trace(Experiment experiment, @Nullable Judgement judgement, @Nullable RunNode root, String problem) {
         this(experiment, judgement, root, problem, List.of());
     }
@@ -41,6 +45,24 @@ public record Trace(
                         "",
                         Objects.requireNonNullElse(evidence.notes(), RunNotes.NONE)
                                 .exchanges());
+    }
+
+    /** Runs {@code experiment}. It throws only for a failure of the harness; that of the target is a judgement. */
+    public static Trace runExperiment(Target target, Experiment experiment) throws TargetException {
+        try {
+            return of(experiment, target.run(experiment));
+        } catch (TargetException e) {
+            if (e.isInfrastructureFailure()) {
+                throw e;
+            }
+            return new Trace(
+                    experiment, EvidenceChecker.judgeTargetFailure(Objects.toString(e.getMessage())), null, NO_ANSWER);
+        }
+    }
+
+    /** Returns whether the target exited, timed out or answered with something that does not parse. */
+    public boolean isTargetFailure() {
+        return problem.equals(NO_ANSWER);
     }
 
     public boolean hasPassed() {

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
@@ -42,6 +44,30 @@ public record TraceSource(
                 modelCalls);
     }
 
+    /** Returns a source that interrupts a run when the time that {@code remainingMs} gives has passed, and then starts none. */
+    public TraceSource withTimeLimit(LongSupplier remainingMs) {
+        return isEmulated
+                ? this
+                : new TraceSource(
+                        experiment -> fetchWithin(experiment, remainingMs.getAsLong()), concurrency, false, modelCalls);
+    }
+
+    /** The run has a thread of its own, since stopping a target cannot be interrupted. */
+    private Trace fetchWithin(Experiment experiment, long timeoutMs) {
+        Trace timeoutTrace = Trace.ofProblem(experiment, "--max-duration left no time to run it again");
+        if (timeoutMs <= 0) {
+            return timeoutTrace;
+        }
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        try {
+            return CompletableFuture.supplyAsync(() -> fetcher.apply(experiment), executor)
+                    .completeOnTimeout(timeoutTrace, timeoutMs, TimeUnit.MILLISECONDS)
+                    .join();
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
     public TraceSource withModelCalls(Supplier<List<CallSite>> newModelCalls) {
         return new TraceSource(fetcher, concurrency, isEmulated, newModelCalls);
     }
@@ -62,7 +88,7 @@ public record TraceSource(
 
     private static Trace runExperiment(Supplier<Target> opener, Experiment experiment) {
         try (Target target = opener.get()) {
-            return Trace.of(experiment, target.run(experiment));
+            return Trace.runExperiment(target, experiment);
         } catch (TargetException | InputException e) {
             String firstLine =
                     String.valueOf(e.getMessage()).lines().findFirst().orElse("");

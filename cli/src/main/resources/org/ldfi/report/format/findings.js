@@ -105,11 +105,12 @@ function renderFinding(entry) {
       renderShare(entry.share_text, finding.request_share)));
 }
 
-function renderAbsentFinding({change, sentence, replay}) {
+function renderAbsentFinding({accepted, change, sentence, replay}) {
   return createElement('div.absent-finding', {id: FINDING_ANCHOR_PREFIX + change.finding.id, tabindex: -1},
     change.status === 'ongoing' ? createElement('span.badge.solid.bad', {}, 'still fails') : renderStatus(change),
     createElement('span.headline', {},
       createElement('span', {}, sentence),
-      createElement('span.subtitle', {}, createElement('code', {}, change.finding.id), change.explanation),
+      createElement('span.subtitle', {},
+        accepted && createElement('span.badge.neutral', {}, 'accepted'), createElement('code', {}, change.finding.id), change.explanation),
       replay && createElement('div', {}, renderCommand(replay))));
 }

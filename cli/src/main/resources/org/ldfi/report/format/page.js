@@ -6,17 +6,16 @@ function renderStatistic(value, label, tone) {
   return createElement(`div.statistic.${tone}`, {}, createElement('b', {}, formatNumber(value)), createElement('span', {}, label));
 }
 
-function renderStatistics({comparison, entries, problems, result}) {
-  // An accepted finding is counted as that, and not also by its status.
-  const acceptedIds = new Set(entries.filter(entry => entry.accepted).map(({finding}) => finding.id));
-  const countChanges = status => comparison.changes.filter(change => change.status === status && !acceptedIds.has(change.finding.id)).length;
+function renderStatistics({absent_findings: absentFindings, comparison, entries, problems, result}) {
+  const acceptedCount = [...entries, ...absentFindings].filter(item => item.accepted).length;
+  const countChanges = status => comparison.changes.filter(change => change.status === status).length;
   const statuses = comparison === null ? {} : {new: 'bad', ongoing: 'bad', unknown: 'impaired', resolved: 'good'};
   return createElement('div.statistics', {},
     problems.length > 0 && renderStatistic(problems.length, problems.length === 1 ? 'problem' : 'problems', ''),
     Object.entries(statuses)
       .filter(([status]) => status !== 'unknown' || countChanges(status) > 0)
       .map(([status, tone]) => renderStatistic(countChanges(status), status, countChanges(status) > 0 ? tone : '')),
-    acceptedIds.size > 0 && renderStatistic(acceptedIds.size, 'accepted', ''),
+    acceptedCount > 0 && renderStatistic(acceptedCount, 'accepted', ''),
     renderStatistic(result.experiment_count, result.experiment_count === 1 ? 'experiment' : 'experiments', ''));
 }
 
@@ -33,11 +32,11 @@ function formatInstant(instant) {
   return `${instant.slice(0, 10)} ${instant.slice(11, 16)} UTC`;
 }
 
-function getVerdictTone({result, still_failing_count: stillFailingCount}) {
+function getVerdictTone({result, still_failing_count: stillFailingCount, verdict_text: verdictText}) {
   if (result.verdict === 'bugs-found' || stillFailingCount > 0) {
     return 'bad';
   }
-  return result.verdict === 'no-bug' ? 'good' : 'impaired';
+  return verdictText.startsWith('PASS') ? 'good' : 'impaired';
 }
 
 function renderWarning(text) {

@@ -105,12 +105,14 @@ class ProblemListView {
   }
 
   restoreState({anchors, isExpanded}) {
+    document.querySelector('.unknown-finding')?.remove();
     this.setExpanded(isExpanded);
     [...this.openAnchors].forEach(anchor => this.setOpen(anchor, false));
     anchors.filter(anchor => this.itemsByAnchor.has(anchor)).forEach(anchor => this.setOpen(anchor, true));
   }
 
   revealAnchor(anchor) {
+    document.querySelector('.unknown-finding')?.remove();
     if (!anchor.startsWith(FINDING_ANCHOR_PREFIX) && !anchor.startsWith(PROBLEM_ANCHOR_PREFIX)) {
       return false;
     }
@@ -120,8 +122,8 @@ class ProblemListView {
       this.setExpanded(this.isExpanded || row.hidden);
       [problemAnchor, ...findingAnchors.length === 1 ? findingAnchors : [], anchor].forEach(each => this.setOpen(each, true));
     }
-    document.querySelector('.unknown-finding')?.remove();
-    let element = document.getElementById(anchor);
+    const earlier = this.report.absent_findings.find(absent => absent.problem_ids.some(id => PROBLEM_ANCHOR_PREFIX + id === anchor));
+    let element = document.getElementById(anchor) ?? document.getElementById(FINDING_ANCHOR_PREFIX + earlier?.change.finding.id);
     if (element === null) {
       element = createElement('p.callout.unknown-finding', {tabindex: -1},
         `The address names ${anchor.replace('-', ' ')}, which is not in this report.`);

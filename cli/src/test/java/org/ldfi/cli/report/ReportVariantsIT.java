@@ -29,6 +29,7 @@ class ReportVariantsIT extends BrowserTestBase {
 
     private static Path root;
     private static String earlierAnchor;
+    private static String earlierProblemAnchor;
     private static List<Problem> manyProblems;
 
     @BeforeAll
@@ -37,6 +38,7 @@ class ReportVariantsIT extends BrowserTestBase {
         Campaigns campaigns = new Campaigns(root);
         Run baseline = campaigns.runMesh("long-names", MESH, "--max-faults=2", "--include=crash:reco*");
         earlierAnchor = "#finding-" + baseline.readResult().findings().get(0).id();
+        earlierProblemAnchor = "#problem-" + baseline.readProblems().get(0).id();
         campaigns.runMesh("still-failing", MESH, "--max-faults=1", "--baseline", baseline.path());
         String fixedMesh = MESH.replace("get, attempts: 2", "get, attempts: 2, map: {unavailable: degraded}");
         campaigns.runMesh(
@@ -91,7 +93,7 @@ class ReportVariantsIT extends BrowserTestBase {
     }
 
     @Test
-    void anAcceptedFindingIsCountedOnce() {
+    void acceptedFindingsKeepTheStatusThatTheSummaryCounts() {
         browser.openReport(root.resolve("accepted"), DESKTOP_WIDTH, "");
         int findingCount = manyProblems.stream()
                 .mapToInt(problem -> problem.findingIds().size())
@@ -99,7 +101,8 @@ class ReportVariantsIT extends BrowserTestBase {
         int acceptedCount = manyProblems.get(0).findingIds().size();
 
         assertThat(browser.getText(".statistics").replace('\n', ' '))
-                .contains((findingCount - acceptedCount) + " ongoing", acceptedCount + " accepted");
+                .contains(findingCount + " ongoing", acceptedCount + " accepted");
+        assertThat(root.resolve("accepted/summary.md")).content().contains(findingCount + " ongoing");
     }
 
     @ParameterizedTest
@@ -155,6 +158,29 @@ class ReportVariantsIT extends BrowserTestBase {
         assertThat(browser.getText(earlierAnchor)).contains("resolved");
         assertThat(browser.getText("#verdict.good")).contains("no bug up to 2 faults", "only crash:reco*");
         browser.assertReadable();
+    }
+
+    @Test
+    void linkToAResolvedProblemShowsItsFinding() {
+        browser.openReport(root.resolve("resolved"), PHONE_WIDTH, earlierProblemAnchor);
+
+        assertThat(browser.evaluateExpression("document.querySelector('.unknown-finding')"))
+                .isNull();
+        assertThat(browser.isOnScreen(earlierAnchor)).isTrue();
+    }
+
+    @Test
+    void backRemovesTheNoticeOfAnUnknownFinding() {
+        browser.openReport(root.resolve("resolved"), DESKTOP_WIDTH, "");
+        String countExpression = "document.querySelectorAll('.unknown-finding').length";
+        browser.evaluateExpression("location.hash = '#finding-0123456789ab'");
+        Browser.waitUntil(
+                () -> assertThat(browser.evaluateExpression(countExpression)).isEqualTo(1L));
+
+        browser.evaluateExpression("history.back()");
+
+        Browser.waitUntil(
+                () -> assertThat(browser.evaluateExpression(countExpression)).isEqualTo(0L));
     }
 
     @Test

@@ -1,0 +1,62 @@
+package org.ldfi.report.compare;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.RunNotes;
+import org.ldfi.report.compare.Comparison.Rerun;
+import org.ldfi.report.trace.RunNode;
+import org.ldfi.report.trace.Trace;
+import org.ldfi.report.trace.TraceSource;
+
+/**
+ * Reruns experiments on this machine.
+ *
+ * @param targetVersion the version that the campaign pins, if any. An answer of another version does not count
+ */
+public record TraceRerunner(TraceSource source, @Nullable String targetVersion) implements Rerunner {
+    @Override
+    public List<Rerun> rerunExperiments(List<Experiment> experiments) {
+        return source.mapTraces(experiments, this::judgeTrace).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<Rerun> judgeTrace(Trace trace) {
+        Judgement judgement = trace.judgement();
+        if (judgement == null
+                || !(trace.isTargetFailure() ? isCausedByFaults(trace.experiment()) : isAnswer(judgement))) {
+            return Optional.empty();
+        }
+        RunNode root = trace.root();
+        return Optional.of(Rerun.of(
+                trace.experiment(),
+                judgement,
+                root != null && root.collectFaults().equals(trace.experiment().faults())));
+    }
+
+    /** A target's failure counts if it repeats, and the target answers without the faults. */
+    private boolean isCausedByFaults(Experiment experiment) {
+        Trace control = source.fetcher().apply(new Experiment(experiment.seed(), experiment.request(), FaultSet.EMPTY));
+        Judgement judgement = control.judgement();
+        return judgement != null
+                && !control.isTargetFailure()
+                && isAnswer(judgement)
+                && source.fetcher().apply(experiment).isTargetFailure();
+    }
+
+    private boolean isAnswer(Judgement judgement) {
+        RunNotes notes = Objects.requireNonNullElse(judgement.notes(), RunNotes.NONE);
+        boolean hasGap =
+                notes.remarks().stream().anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
+        return (targetVersion == null || targetVersion.equals(judgement.targetVersion()))
+                && judgement.nondeterminism() == null
+                && notes.flakiness() == null
+                && !(hasGap && judgement.outcome() == Outcome.PASS);
+    }
+}

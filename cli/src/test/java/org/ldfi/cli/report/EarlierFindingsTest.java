@@ -1,0 +1,205 @@
+package org.ldfi.cli.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.report.Campaigns.execute;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.files.SyncedFiles;
+
+/** A baseline's findings that are outside tonight's scope. */
+@Timeout(240)
+class EarlierFindingsTest {
+    private static final String MESH = """
+            version: 1
+            entry: {call: bank.pay, attempts: 2, timeout_ms: 50}
+            services: {bank: {replicas: 2, endpoints: {pay: {}}}}
+            """;
+
+    private Campaigns campaigns;
+
+    @BeforeEach
+    void createCampaigns(@TempDir Path root) {
+        campaigns = new Campaigns(root);
+    }
+
+    @Test
+    void findingThatStillFailsFailsTheBuildUnlessItIsAccepted() {
+        Run monday = campaigns.runMesh("monday", MESH, "--max-faults", 2);
+        Run tuesday = runSmallerNight("tuesday", monday);
+
+        tuesday.invocation().assertExitCode(ExitCode.FINDINGS);
+        assertThat(tuesday.path().resolve("junit.xml")).content().contains("failures=\"1\"", "<failure");
+        for (String id :
+                List.of(getFindingId(monday), monday.readProblems().get(0).id())) {
+            CommandResult report = execute("report", tuesday.path(), "--accepted", writeAcceptance(id));
+            assertThat(report.assertExitCode(ExitCode.OK).out()).doesNotContain("not among the findings");
+            assertThat(tuesday.path().resolve("junit.xml")).content().contains("failures=\"0\"", "<skipped");
+        }
+    }
+
+    @Test
+    void findingThatStillFailsReplaysByAPrefix() {
+        Run monday = campaigns.runMesh("monday", MESH, "--max-faults", 2);
+
+        execute(
+                        "replay",
+                        runSmallerNight("tuesday", monday).path(),
+                        getFindingId(monday).substring(0, 4))
+                .assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void nightThatEndsBeforeItsComparisonCarriesTheFindings() throws IOException {
+        Run monday = campaigns.runMesh("monday", MESH, "--max-faults", 2);
+        // A directory in place of its temporary file makes the write of the comparison fail.
+        Run tuesday = campaigns.runMesh("tuesday", MESH, "--max-faults", 1, "--max-experiments", 1);
+        Path obstruction = tuesday.path().resolve("comparison.json.tmp");
+        Files.createDirectories(obstruction.resolve("entry"));
+        CommandResult.runLdfi(
+                "run",
+                campaigns.root().resolve("tuesday.yaml"),
+                "--max-faults",
+                1,
+                "--baseline",
+                monday.path(),
+                "-o",
+                tuesday.path());
+        assertThat(tuesday.readResult().completeUpTo()).isEqualTo(1);
+
+        assertThat(runSmallerNight("wednesday", tuesday).invocation().out()).startsWith("STILL FAILING");
+
+        assertThat(tuesday.path().resolve("junit.xml")).doesNotExist();
+        SyncedFiles.deleteTree(obstruction);
+        SyncedFiles.deleteTree(monday.path());
+        execute("report", tuesday.path()).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
+    void rerunThatMissesItsFaultsResolvesNothingForAnUnsampledRequest() {
+        String mesh = """
+                version: 1
+                entry: {call: gateway.play, attempts: 3, timeout_ms: 900}
+                requests: [{device: %s}]
+                services:
+                  gateway:
+                    replicas: 3
+                    endpoints:
+                      play: {steps: [{call: drm.get, when: {attribute: device, in: [tv]}, attempts: 2, timeout_ms: 50}]}
+                  drm: {replicas: %d, endpoints: {get: {}}}
+                """;
+        Run monday = campaigns.runMesh("monday", mesh.formatted("tv", 2), "--max-faults", 2);
+
+        Run tuesday = campaigns.runMesh(
+                "tuesday", mesh.formatted("phone", 5), "--max-faults", 2, "--baseline", monday.path());
+
+        assertThat(tuesday.invocation().out()).contains("1 unknown, 0 resolved");
+    }
+
+    @Test
+    void targetThatExitsAgainStillFails() {
+        Run monday = runCommand("monday", "exit", 2);
+
+        Run tuesday = runCommand("tuesday", "exit", 1, "--baseline", monday.path());
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .startsWith("STILL FAILING")
+                .contains("1 ongoing");
+    }
+
+    @Test
+    void rerunWithAnotherCauseIsANewFindingThatTheOldAcceptanceDoesNotCover() {
+        Run monday = runCommand("monday", "error", 2);
+
+        Run tuesday = runCommand(
+                "tuesday",
+                "renamed",
+                1,
+                "--baseline",
+                monday.path(),
+                "--accepted",
+                writeAcceptance(getFindingId(monday)));
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .startsWith("STILL FAILING")
+                .contains("1 new, 0 ongoing, 1 unknown");
+        String newId = tuesday.readPageData()
+                .at("/absent_findings/0/change/finding/id")
+                .asString();
+        execute("replay", tuesday.path(), newId).assertExitCode(ExitCode.OK);
+        Run wednesday = runCommand("wednesday", "fixed", 1, "--baseline", tuesday.path());
+        assertThat(wednesday.invocation().assertExitCode(ExitCode.OK).out()).contains("0 unknown, 2 resolved");
+    }
+
+    @Test
+    void maxDurationEndsAHungRerunWithoutAPass() {
+        Run monday = runCommand("monday", "error", 2);
+
+        Run tuesday = runCommand(
+                "tuesday",
+                "hang",
+                1,
+                "--baseline",
+                monday.path(),
+                "--max-duration",
+                "20s",
+                "--experiment-timeout",
+                "1h");
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out())
+                .startsWith("INCOMPLETE: no rerun gave an answer");
+        assertThat(tuesday.path().resolve("junit.xml")).content().contains("errors=\"1\"", "<error");
+        execute("report", tuesday.path()).assertExitCode(ExitCode.INCOMPLETE);
+    }
+
+    @Test
+    void reportRunsOnlyACommandThatItIsGiven() throws IOException {
+        Path marker = campaigns.root().resolve("started");
+        String command = "touch '" + marker + "' && " + formatCommand("error");
+        Run run = campaigns.run("monday", "--target-command", command, "--max-faults", 2);
+        Files.delete(marker);
+        Files.delete(run.path().resolve("diagnoses.json"));
+
+        execute("report", run.path()).assertExitCode(ExitCode.FINDINGS);
+        assertThat(marker).doesNotExist();
+
+        execute("report", run.path(), "--target-command", command).assertExitCode(ExitCode.FINDINGS);
+        assertThat(run.readPageData().at("/entries/0/diagnosis/root").isObject())
+                .isTrue();
+    }
+
+    private Run runSmallerNight(String name, Run baseline) {
+        return campaigns.runMesh(name, MESH, "--max-faults", 1, "--baseline", baseline.path());
+    }
+
+    private Run runCommand(String name, String mode, int maxFaults, Object... options) {
+        Stream<Object> target =
+                Stream.of("--target-command", formatCommand(mode), "--fault-kinds", "crash", "--max-faults", maxFaults);
+        return campaigns.run(name, Stream.concat(target, Stream.of(options)).toArray());
+    }
+
+    private static String formatCommand(String mode) {
+        return "env PYTHONPATH=examples/targets python3 -B cli/src/test/resources/targets/two_replica_target.py "
+                + mode;
+    }
+
+    private Path writeAcceptance(String id) {
+        return campaigns.writeFile(
+                "accepted.yaml",
+                "{version: 1, accepted: [{id: '" + id + "', reason: Known., owner: bank, expires: 2999-01-01}]}");
+    }
+
+    private static String getFindingId(Run run) {
+        return run.readResult().findings().get(0).id();
+    }
+}

@@ -1,0 +1,22 @@
+"""A client that fails only if both replicas of its bank are down. The argument selects how it fails."""
+
+import sys
+import time
+
+from ldfi_plain import Context, serve_handlers
+
+MODE = sys.argv[1]
+
+
+def run_client(context: Context) -> str:
+    call_name = "charge" if MODE == "renamed" else "pay"
+    if any(context.call_instance(call_name, f"bank.{index}", 50) == "ok" for index in range(2)):
+        return "pass"
+    if MODE == "exit":
+        sys.exit(1)
+    if MODE == "hang":
+        time.sleep(600)
+    return "pass" if MODE == "fixed" else "not paid"
+
+
+serve_handlers({"client": run_client, "bank": lambda context: "ok"})
