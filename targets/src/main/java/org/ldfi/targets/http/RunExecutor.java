@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -47,7 +46,6 @@ final class RunExecutor {
     private final OutcomeCheck check;
     private final UntracedCalls untraced;
     private final CallNames names;
-    private final Set<String> unnumberedCommands = new ConcurrentSkipListSet<>();
     private final Set<String> httpServices = ConcurrentHashMap.newKeySet();
     /** The calls, without attempt numbers, whose callers have left a dropped attempt open for a whole window. */
     private final Set<String> unclosedCalls = ConcurrentHashMap.newKeySet();
@@ -189,7 +187,7 @@ final class RunExecutor {
                         untracedCalls);
             }
             LateCall event = streamCalls(record.getCalls())
-                    .filter(call -> !judgedPaths.contains(call.path()) && !names.isBackgroundCommand(call.callName()))
+                    .filter(call -> !judgedPaths.contains(call.path()))
                     .map(call -> new LateCall(
                             run.getId(), experiment.faults(), call.callName(), call.instance(), delay, true))
                     .findFirst()
@@ -218,12 +216,6 @@ final class RunExecutor {
         checkProtocols(copy, transcript.record());
         RunRecord record = transcript.record();
         record.checkLimits();
-        // After a stall, the proxy reads at once the commands that were sent one after another.
-        if (!transcript.hasStall()) {
-            record.getOverlapsByCommand()
-                    .forEach((name, hasOverlap) -> names.recordOverlap(name, hasOverlap, isFirstRequest));
-        }
-        unnumberedCommands.addAll(record.getUnnumberedCommands());
         Failure failure = findFailure(lease, transcript);
         if (failure == null || failure.equals(transcript.failure())) {
             // Accepting a failed response must not also accept the state that it leaves.
@@ -254,11 +246,6 @@ final class RunExecutor {
         } finally {
             passed.copy().endRun();
         }
-    }
-
-    /** Returns the names of the plain TCP commands of which some, in any run so far, offered no fault. */
-    List<String> listUnnumberedCommands() {
-        return List.copyOf(unnumberedCommands);
     }
 
     /** Another process may connect to a proxy by mistake, so a service that has spoken plain HTTP has no such problem. */
