@@ -5,22 +5,25 @@ import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.report.store.CampaignDirectory;
 
-/** A cluster snapshot of format version 1, which every later release must restore. See scripts/write-fixtures. */
+/** A cluster snapshot of each format version, which every later release must restore. See scripts/write-fixtures. */
 class StoredSnapshotIT {
     private static final Path RESOURCES = Path.of("cli/src/test/resources/org/ldfi");
 
-    @Test
-    void versionOneSnapshotExportsItsFinishedCampaignAndContinuesTheOthers(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void snapshotExportsItsFinishedCampaignAndContinuesTheOthers(int formatVersion, @TempDir Path directory)
+            throws IOException {
         Path output = directory.resolve("output");
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             cluster.runClusterCommand("init", "--coordinators", 1, "--workers", 0)
                     .assertExitCode(ExitCode.OK);
-            cluster.runClusterCommand("restore", RESOURCES.resolve("cluster/backup-v1.bin"))
+            cluster.runClusterCommand("restore", RESOURCES.resolve("cluster/backup-v" + formatVersion + ".bin"))
                     .assertExitCode(ExitCode.OK);
             cluster.startAll();
 
@@ -52,7 +55,7 @@ class StoredSnapshotIT {
 
         assertThat(runLdfi("fault-sets", output).out())
                 .isNotEmpty()
-                .isEqualTo(runLdfi("fault-sets", RESOURCES.resolve("cli/campaign-v1"))
+                .isEqualTo(runLdfi("fault-sets", RESOURCES.resolve("cli/campaign-v" + formatVersion))
                         .out());
         assertThat(runLdfi("experiments", output).out().lines())
                 .hasSize((int) CampaignDirectory.open(output).readResult().experimentCount());

@@ -110,6 +110,41 @@ public final class CampaignClient {
         }
     }
 
+    /** Throws {@link UnavailableException} unless the campaign is still in the state that {@code status} describes. */
+    public void checkUnchanged(CampaignStatus status) {
+        long campaignId = status.getSummary().getCampaignId();
+        if (getStatus(campaignId).getRevision() != status.getRevision()) {
+            throw createChangeError(campaignId);
+        }
+    }
+
+    /**
+     * Returns the status that an export of the campaign bears out. A reconstructed result lacks most failing sets, so it
+     * is not complete for any size: a mesh with a verdict is searched again, and any other verdict is refused.
+     */
+    public CampaignStatus getExportableStatus(long campaignId) {
+        CampaignStatus status = getStatus(campaignId);
+        if (!status.getIsReconstructed()) {
+            return status;
+        }
+        if (status.getSummary().getStopReason() != StopReason.STOP_REASON_COMPLETE) {
+            return status.toBuilder()
+                    .setSummary(status.getSummary().toBuilder().clearCompleteUpTo())
+                    .build();
+        }
+        CampaignDefinition definition = getDefinition(campaignId);
+        if (definition.getTarget().getSpecification().isEmpty()) {
+            throw new InputException("campaign " + campaignId
+                    + " ended under an earlier release that saved no snapshot of it, so its failing sets and its lineage cannot be exported; 'ldfi status' shows its verdict and findings; to search again, repeat its submission with --key "
+                    + definition.getSubmissionKey() + " --resume");
+        }
+        submitOrResume(definition.toBuilder()
+                .clearMaxExperiments()
+                .clearMaxDurationMs()
+                .build());
+        return awaitEnd(campaignId, DEFAULT_TIMEOUT, progress -> {});
+    }
+
     public static boolean hasEnded(CampaignStatus status) {
         return status.getSummary().getStopReason() != StopReason.STOP_REASON_NONE;
     }
@@ -178,12 +213,17 @@ public final class CampaignClient {
         while (previous == null || !previous.getLast()) {
             ExportReply reply = callWithRetries(() -> service.exportPage(request.build()));
             if (previous != null && reply.getRevision() != previous.getRevision()) {
-                throw new UnavailableException("campaign " + campaignId + " was resumed during its export");
+                throw createChangeError(campaignId);
             }
             reply.getItemsList().forEach(consumer);
             request.setOffset(request.getOffset() + reply.getItemsCount());
             previous = reply;
         }
+    }
+
+    private static UnavailableException createChangeError(long campaignId) {
+        return new UnavailableException(
+                "campaign " + campaignId + " was resumed during its export, or its verdict was retracted");
     }
 
     private <T> T callWithRetries(Supplier<CompletableFuture<T>> method) {

@@ -34,6 +34,11 @@ public interface ReplicatedLog {
      */
     CompletableFuture<Void> awaitBarrier(long term, long index);
 
+    /** Returns whether this log is the only store of a campaign's result, and so must hold its whole end record. */
+    default boolean needsEndRecords() {
+        return true;
+    }
+
     /** Returns why the coordinators are degraded, as the leader last saw them; empty if they are all up to date. */
     List<Blocker> getBlockers();
 }

@@ -38,6 +38,8 @@ public final class Search {
         BUDGET_EXHAUSTED,
         /** The search has ended, but a set whose outcome kept varying leaves its size incomplete. */
         FLAKY,
+        /** The search has ended, but the target has seen work that it could not test. */
+        UNTESTED,
         /** The target gave two answers to one experiment, or changed its version. This status is final. */
         NONDETERMINISTIC
     }
@@ -63,12 +65,19 @@ public final class Search {
         this(options, maxExperiments, Stream.empty());
     }
 
+    /** Starts a search of a mesh that continues from the experiments of another {@link SearchVersion}. */
+    public Search(SearchOptions options, long maxExperiments, Stream<CountedExperiment> inherited) {
+        this(options, maxExperiments, inherited, true);
+    }
+
     /**
      * Starts a search that continues from the experiments of another {@link SearchVersion}. They stay counted. Their
      * lineage is not trusted, so those that are needed run again, which the budget is not charged for.
+     *
+     * @param isMesh whether the target is known to be a mesh; otherwise a pass without a target version runs again too
      */
-    public Search(SearchOptions options, long maxExperiments, Stream<CountedExperiment> inherited) {
-        this(options, maxExperiments, inherited, Strategies::createStrategy);
+    public Search(SearchOptions options, long maxExperiments, Stream<CountedExperiment> inherited, boolean isMesh) {
+        this(options, maxExperiments, inherited, isMesh, Strategies::createStrategy);
     }
 
     Search(
@@ -76,11 +85,20 @@ public final class Search {
             long maxExperiments,
             Stream<CountedExperiment> inherited,
             Strategies.Factory factory) {
+        this(options, maxExperiments, inherited, true, factory);
+    }
+
+    private Search(
+            SearchOptions options,
+            long maxExperiments,
+            Stream<CountedExperiment> inherited,
+            boolean isMesh,
+            Strategies.Factory factory) {
         this.options = options;
 
         this.tasks = new TaskTable(maxExperiments, options.workerCount());
         this.conclusions = new Conclusions(options, experiments, notes);
-        this.host = new StrategyHost(options, experiments, tasks, notes, conclusions);
+        this.host = new StrategyHost(options, experiments, tasks, notes, conclusions, isMesh);
         inherited.forEachOrdered(this::inheritResult);
         if (getExperimentCount() > 0) {
             conclusions.addNotice("another version of ldfi ran the first " + getExperimentCount()
@@ -174,7 +192,8 @@ public final class Search {
             return Status.NONDETERMINISTIC;
         }
         if (getSearchedSize() == options.maxFaults()) {
-            return getCompleteSize() == options.maxFaults() ? Status.COMPLETE : Status.FLAKY;
+            Status incomplete = notes.hasCoverageGap() ? Status.UNTESTED : Status.FLAKY;
+            return getCompleteSize() == options.maxFaults() ? Status.COMPLETE : incomplete;
         }
 
         return tasks.isBudgetExhausted() ? Status.BUDGET_EXHAUSTED : Status.RUNNING;
@@ -185,7 +204,8 @@ public final class Search {
      * decreases when the target is found to break a promise.
      */
     public int getCompleteSize() {
-        return Math.min(getSearchedSize(), notes.getSmallestFlakySize() - 1);
+        int size = Math.min(getSearchedSize(), notes.getSmallestFlakySize() - 1);
+        return notes.hasCoverageGap() ? Math.min(0, size) : size;
     }
 
     private int getSearchedSize() {

@@ -1,8 +1,12 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
@@ -80,6 +84,19 @@ public record SearchOptions(
     /** Returns the experiment whose answer gives the {@link TargetProfile}. */
     public Experiment createProfileRun() {
         return new Experiment(seeds.get(0), requests.get(0), FaultSet.EMPTY);
+    }
+
+    /** Returns the test for experiments whose outcome counts towards the answer. */
+    public Predicate<Experiment> createScopePredicate() {
+        Predicate<Fault> isIncluded = filter.toPredicate();
+        // Set.copyOf probes linearly, which takes minutes for the clustered hash codes of 200,000 requests.
+        Set<Request> requestSet = new HashSet<>(requests);
+        return run -> !run.isProbe()
+                && run.faults().size() <= maxFaults
+                && run.faults().countCrashes() <= maxCrashes
+                && run.faults().faults().stream().allMatch(isIncluded)
+                && seeds.contains(run.seed())
+                && requestSet.contains(run.request());
     }
 
     public SearchOptions withWarmStart(List<Experiment> experiments, List<ByteString> probePlans) {

@@ -4,31 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.Fault;
 import org.ldfi.model.Outcome;
-import org.ldfi.model.Request;
 
 /**
  * Checks the answer against every run in scope that has failed, whichever strategy or search version asked for it. Such a run
  * has a minimal failing subset, so a size is not complete while no reported set explains one.
  */
 final class SeenFailures {
-    private final SearchOptions options;
     private final ExperimentTable experiments;
-    private final Predicate<Fault> isInScope;
-    private final Set<Request> requests;
+    private final Predicate<Experiment> isInScope;
     private final NavigableMap<Integer, List<Experiment>> uncheckedBySize = new TreeMap<>();
     private int scannedCount;
 
     SeenFailures(SearchOptions options, ExperimentTable experiments) {
-        this.options = options;
         this.experiments = experiments;
-        this.isInScope = options.filter().toPredicate();
-        this.requests = Set.copyOf(options.requests());
+        this.isInScope = options.createScopePredicate();
     }
 
     /** Returns the failed runs of up to {@code completeSize} faults that contain no set of {@code findings}, each once. */
@@ -51,12 +44,7 @@ final class SeenFailures {
     }
 
     private void addFailure(Experiment run) {
-        if (!run.isProbe()
-                && run.faults().size() <= options.maxFaults()
-                && run.faults().countCrashes() <= options.maxCrashes()
-                && run.faults().faults().stream().allMatch(isInScope)
-                && options.seeds().contains(run.seed())
-                && requests.contains(run.request())) {
+        if (isInScope.test(run)) {
             uncheckedBySize
                     .computeIfAbsent(run.faults().size(), size -> new ArrayList<>())
                     .add(run);

@@ -26,6 +26,7 @@ final class StrategyHost implements StrategyContext {
     private final NoteTable notes;
     private final Conclusions conclusions;
     private final RunRequests requests;
+    private final boolean isMesh;
     private final List<ByteString> deltas = new ArrayList<>();
 
     private final BitSet scriptIndexes = new BitSet();
@@ -42,7 +43,9 @@ final class StrategyHost implements StrategyContext {
             ExperimentTable experiments,
             TaskTable tasks,
             NoteTable notes,
-            Conclusions conclusions) {
+            Conclusions conclusions,
+            boolean isMesh) {
+        this.isMesh = isMesh;
         this.options = options;
         this.planner = new SearchPlanner(options);
         this.experiments = experiments;
@@ -177,12 +180,14 @@ final class StrategyHost implements StrategyContext {
             return null;
         }
         // Of the inherited results, a guarded search needs the lineage and a finding needs the current cause. On real
-        // services, another version may also have injected the faults in another way.
+        // services, another version may also have injected the faults in another way. Release 0.1.0 gave their results
+        // neither notes nor a version.
         Judgement judgement = experiments.getJudgement(row);
         return experiments.hasResult(row)
                         || (mode == SearchOptions.Mode.WHOLE_RUN
                                 && judgement.outcome() == Outcome.PASS
-                                && !judgement.isRealTime())
+                                && !judgement.isRealTime()
+                                && (isMesh || judgement.targetVersion() != null))
                 ? judgement
                 : null;
     }

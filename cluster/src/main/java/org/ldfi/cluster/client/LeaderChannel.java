@@ -204,6 +204,7 @@ final class LeaderChannel implements AutoCloseable {
         }
         Metadata headers = new Metadata();
         headers.put(Rpc.EPOCH_HEADER, Long.toString(epochId));
+        headers.put(ReleaseCheck.FORMAT_HEADER, ReleaseCheck.FORMAT_VERSION);
         return new Leader(
                 latest.getValue(),
                 latest.getKey(),

@@ -1,5 +1,6 @@
 package org.ldfi.cluster.client;
 
+import io.grpc.MethodDescriptor;
 import java.util.concurrent.CompletableFuture;
 import org.ldfi.campaign.ClientService;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -19,44 +20,62 @@ import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.cluster.proto.CampaignsGrpc;
 
 /** The leader's {@link ClientService}, over gRPC. */
-record RemoteClientService(LeaderChannel channel) implements ClientService {
+final class RemoteClientService implements ClientService {
+    private final LeaderChannel channel;
+    private volatile boolean isReleaseChecked;
+
+    RemoteClientService(LeaderChannel channel) {
+        this.channel = channel;
+    }
+
     @Override
     public CompletableFuture<SubmitReply> submitCampaign(SubmitRequest request) {
-        return channel.callLeader(CampaignsGrpc.getSubmitMethod(), request);
+        return callLeader(CampaignsGrpc.getSubmitMethod(), request);
     }
 
     @Override
     public CompletableFuture<CampaignStatus> getStatus(StatusRequest request) {
-        return channel.callLeader(CampaignsGrpc.getGetStatusMethod(), request);
+        return callLeader(CampaignsGrpc.getGetStatusMethod(), request);
     }
 
     @Override
     public CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
-        return channel.callLeader(CampaignsGrpc.getGetDefinitionMethod(), request);
+        return callLeader(CampaignsGrpc.getGetDefinitionMethod(), request);
     }
 
     @Override
     public CompletableFuture<CampaignStatus> cancelCampaign(CancelRequest request) {
-        return channel.callLeader(CampaignsGrpc.getCancelMethod(), request);
+        return callLeader(CampaignsGrpc.getCancelMethod(), request);
     }
 
     @Override
     public CompletableFuture<ListReply> listCampaigns(ListRequest request) {
-        return channel.callLeader(CampaignsGrpc.getListCampaignsMethod(), request);
+        return callLeader(CampaignsGrpc.getListCampaignsMethod(), request);
     }
 
     @Override
     public CompletableFuture<ExportReply> exportPage(ExportRequest request) {
-        return channel.callLeader(CampaignsGrpc.getExportMethod(), request);
+        return callLeader(CampaignsGrpc.getExportMethod(), request);
     }
 
     @Override
     public CompletableFuture<ClusterStatus> getClusterStatus(ClusterStatusRequest request) {
-        return channel.callLeader(CampaignsGrpc.getGetClusterStatusMethod(), request);
+        return callLeader(CampaignsGrpc.getGetClusterStatusMethod(), request);
     }
 
     @Override
     public CompletableFuture<ClusterStatus> changeMembership(MembershipRequest request) {
-        return channel.callLeader(CampaignsGrpc.getChangeMembershipMethod(), request);
+        return callLeader(CampaignsGrpc.getChangeMembershipMethod(), request);
+    }
+
+    private <Q, R> CompletableFuture<R> callLeader(MethodDescriptor<Q, R> method, Q request) {
+        if (isReleaseChecked || ReleaseCheck.isExempt(method)) {
+            return channel.callLeader(method, request);
+        }
+        return getClusterStatus(ClusterStatusRequest.getDefaultInstance()).thenCompose(status -> {
+            ReleaseCheck.checkCluster(status);
+            isReleaseChecked = true;
+            return channel.callLeader(method, request);
+        });
     }
 }

@@ -73,6 +73,12 @@ final class LocalLog implements ReplicatedLog, Closeable {
         return awaitReadIndex();
     }
 
+    /** The output directory holds the result. */
+    @Override
+    public boolean needsEndRecords() {
+        return false;
+    }
+
     @Override
     public List<Blocker> getBlockers() {
         return List.of();

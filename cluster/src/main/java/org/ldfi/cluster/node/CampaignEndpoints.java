@@ -1,6 +1,7 @@
 package org.ldfi.cluster.node;
 
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCalls;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.scheduler.Coordinator;
+import org.ldfi.cluster.client.ReleaseCheck;
 import org.ldfi.cluster.proto.CampaignsGrpc;
 import org.ldfi.cluster.proto.WorkGrpc;
 import org.ldfi.cluster.rpc.Rpc;
@@ -36,7 +38,7 @@ record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metric
     }
 
     ServerServiceDefinition createCampaignsService() {
-        return ServerServiceDefinition.builder(CampaignsGrpc.getServiceDescriptor())
+        ServerServiceDefinition service = ServerServiceDefinition.builder(CampaignsGrpc.getServiceDescriptor())
                 .addMethod(bindMethod(CampaignsGrpc.getSubmitMethod(), CampaignEndpoints::submitCampaign))
                 .addMethod(bindMethod(CampaignsGrpc.getGetStatusMethod(), Coordinator::getStatus))
                 .addMethod(bindMethod(CampaignsGrpc.getGetDefinitionMethod(), Coordinator::getDefinition))
@@ -46,6 +48,7 @@ record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metric
                 .addMethod(bindMethod(CampaignsGrpc.getGetClusterStatusMethod(), Coordinator::getClusterStatus))
                 .addMethod(bindMethod(CampaignsGrpc.getChangeMembershipMethod(), Coordinator::changeMembership))
                 .build();
+        return ServerInterceptors.intercept(service, new ReleaseCheck());
     }
 
     /** Workers refuse a command too; refusing it here tells the client at once. */

@@ -134,12 +134,12 @@ class LogUpgradeTest {
                 .isEqualTo(StopReason.STOP_REASON_NONDETERMINISTIC);
     }
 
-    /** Release 0.1.0 wrote no notes, so there only a registered target may be real services. */
+    /** Release 0.1.0 wrote no notes, so there the specification identifies real services. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void passesOnRealServicesAreNotInherited(boolean hasNotes) throws IOException {
         CampaignDefinition.Builder definition = createDefinition(SearchOptions.Mode.WHOLE_RUN);
-        definition.getTargetBuilder().setIsSelfContained(hasNotes);
+        definition.getTargetBuilder().setIsSelfContained(hasNotes).setSpecification("{\"type\": \"http-services\"}");
         Ending before = runCampaign("old", definition);
         writeOtherVersion("new", readEntries("old"), report -> {
             report.clearControl();
@@ -159,6 +159,26 @@ class LogUpgradeTest {
                 .singleElement()
                 .asString()
                 .contains("ran " + before.experiments().size() + " experiments; they are no longer counted");
+    }
+
+    /** The target may be a mesh, or the services of release 0.1.0, whose proxy injected faults differently. */
+    @Test
+    void aRegisteredTargetWithoutAVersionKeepsItsExperimentsAndRepeatsAllOfThem() throws IOException {
+        CampaignDefinition.Builder definition = Definitions.createDefinition(
+                "example", 1, Meshes.EXAMPLE.requests().subList(0, 1), SearchOptions.Mode.WHOLE_RUN);
+        definition.getTargetBuilder().clearIsSelfContained();
+        Ending before = runCampaign("old", definition);
+        writeOtherVersion("new", readEntries("old"), report -> {});
+
+        Ending after = runCampaign("new", definition);
+
+        assertThat(after.experiments()).isEqualTo(before.experiments());
+        assertThat(after.failingSets()).isNotEmpty().isEqualTo(before.failingSets());
+        assertThat(after.status().getNoticesList())
+                .singleElement()
+                .asString()
+                .contains("ran the first " + before.experiments().size() + " experiments");
+        assertThat(runCount).hasValueGreaterThanOrEqualTo(before.experiments().size());
     }
 
     @Test

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
@@ -35,6 +37,7 @@ import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.state.CampaignStateMachine;
 import org.ldfi.campaign.state.Submissions;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.SearchVersion;
@@ -51,9 +54,14 @@ final class Leader {
     private final Proposer proposer;
     private final Scheduler scheduler;
     private final SizeLimit sizeLimit;
+    private final EndRecorder endRecorder;
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private final List<StatusWait> statusWaits = new ArrayList<>();
+    private final List<DeferredRead> deferredReads = new ArrayList<>();
     private long lastTimeEntryMs;
+
+    /** A read that waits for the end records of the campaigns that {@code isRead} accepts. */
+    private record DeferredRead(LongPredicate isRead, CompletableFuture<Void> future) {}
 
     private record StatusWait(Campaign campaign, long deadlineMs, CompletableFuture<Void> future) {}
 
@@ -62,6 +70,7 @@ final class Leader {
         this.proposer = new Proposer(term);
         this.scheduler = new Scheduler(term, proposer);
         this.sizeLimit = new SizeLimit(term, proposer);
+        this.endRecorder = new EndRecorder(term, proposer, this::finishDeferredReads);
         term.execute(this::proposeStart);
     }
 
@@ -73,6 +82,7 @@ final class Leader {
     void onEntryApplied(LogEntry entry, List<Message> outcomes) {
         if (scheduler.onEntryApplied()) {
             finishStatusWaits();
+            term.execute(endRecorder::recordEnds);
         }
         if (entry.getLeaderNonce() == term.nonce) {
             proposer.onEntryApplied(entry.getSequence(), outcomes);
@@ -140,11 +150,11 @@ final class Leader {
     CompletableFuture<CampaignStatus> getStatus(StatusRequest request) {
         long campaignId = request.getCampaignId();
         if (request.getWaitMs() <= 0) {
-            return readState(() -> buildStatus(campaignId));
+            return readCampaign(campaignId, () -> buildStatus(campaignId));
         }
         return readState(() -> term.state.getCampaign(campaignId))
                 .thenCompose(campaign -> awaitEnd(campaign, Math.min(request.getWaitMs(), MAX_STATUS_WAIT_MS)))
-                .thenCompose(ignored -> readState(() -> buildStatus(campaignId)));
+                .thenCompose(ignored -> readCampaign(campaignId, () -> buildStatus(campaignId)));
     }
 
     CompletableFuture<CampaignDefinition> getDefinition(DefinitionRequest request) {
@@ -156,24 +166,33 @@ final class Leader {
                 .setCampaignId(request.getCampaignId())
                 .setReason(StopReason.STOP_REASON_CANCELLED);
         return proposer.proposeCommand(Command.newBuilder().setStop(stop))
-                .thenApply(outcome -> buildStatus(request.getCampaignId()));
+                .thenCompose(outcome -> awaitEndRecords(id -> id == request.getCampaignId()))
+                .thenApply(ignored -> buildStatus(request.getCampaignId()));
     }
 
     CompletableFuture<ListReply> listCampaigns() {
-        return readState(() -> ListReply.newBuilder()
-                .addAllCampaigns(term.state.getCampaigns().stream()
-                        .map(campaign -> campaign.getStatus(term.getTimeMs()).getSummary())
-                        .toList())
-                .build());
+        return readCampaigns(
+                id -> true,
+                () -> ListReply.newBuilder()
+                        .addAllCampaigns(term.state.getCampaigns().stream()
+                                .map(campaign ->
+                                        campaign.getStatus(term.getTimeMs()).getSummary())
+                                .toList())
+                        .build());
     }
 
     CompletableFuture<ExportReply> exportPage(ExportRequest request) {
-        return readState(() ->
-                term.state.getCampaign(request.getCampaignId()).readPage(request.getSection(), request.getOffset()));
+        return readCampaign(
+                request.getCampaignId(),
+                () -> term.state
+                        .getCampaign(request.getCampaignId())
+                        .readPage(request.getSection(), request.getOffset()));
     }
 
     CompletableFuture<ClusterStatus> getClusterStatus() {
-        return readState(scheduler.sessions::describeCluster);
+        return readState(() -> scheduler.sessions.describeCluster().toBuilder()
+                .setFormatVersion(CampaignStateMachine.FORMAT_VERSION)
+                .build());
     }
 
     CompletableFuture<ClusterStatus> changeMembership(MembershipRequest request) {
@@ -212,6 +231,8 @@ final class Leader {
         term.schedule(Scheduler.TICK_INTERVAL_MS, this::runTick);
         scheduler.onTick();
         sizeLimit.checkCampaigns();
+        endRecorder.recordEnds();
+        finishDeferredReads();
         finishStatusWaits();
         long nowMs = term.getTimeMs();
         if (!term.state.getRunningCampaigns().isEmpty()
@@ -239,6 +260,31 @@ final class Leader {
         long nowMs = term.getTimeMs();
         statusWaits.removeIf(wait -> (!wait.campaign().isRunning() || nowMs >= wait.deadlineMs())
                 && wait.future().complete(null));
+    }
+
+    private <T> CompletableFuture<T> readCampaign(long campaignId, Supplier<T> reader) {
+        return readCampaigns(id -> id == campaignId, reader);
+    }
+
+    /** As {@link #readState}, but {@code reader} sees no end of its campaigns that another release could not replay. */
+    private <T> CompletableFuture<T> readCampaigns(LongPredicate isRead, Supplier<T> reader) {
+        return readState(() -> awaitEndRecords(isRead).thenApply(ignored -> reader.get()))
+                .thenCompose(Function.identity());
+    }
+
+    /** Completes under the lock. */
+    private CompletableFuture<Void> awaitEndRecords(LongPredicate isRead) {
+        CompletableFuture<Void> future = new CompletableFuture<>();
+        deferredReads.add(new DeferredRead(isRead, future));
+        finishDeferredReads();
+        return future;
+    }
+
+    private void finishDeferredReads() {
+        deferredReads.removeIf(read -> term.state.getCampaigns().stream()
+                        .noneMatch(campaign ->
+                                campaign.isEndPending() && read.isRead().test(campaign.getId()))
+                && read.future().complete(null));
     }
 
     /** Runs {@code reader} under the lock, on a state that holds everything committed before this call. */

@@ -4,38 +4,35 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.campaign.Futures;
-import org.ldfi.campaign.proto.AttemptFailure;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.EndPart;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
-import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.transfer.CampaignBlobs;
-import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
-import org.ldfi.solver.Task;
-import org.ldfi.solver.proto.OutcomeCode;
-import org.ldfi.solver.proto.TaskResultMessage;
 
 /**
  * The logged facts of one campaign. While it runs, it has a {@link Search}; when it ends, the search's results move to
  * the archive and only the status stays on the heap.
  *
- * <p>Only the {@link SearchVersion} that wrote a history can replay it. An ended campaign needs no replay. One that runs
- * keeps its counted experiments, and starts its search again with the first entry of the current version.
+ * <p>Only the {@link SearchVersion} that wrote a history can replay it. Another version adopts the campaign's end record,
+ * and otherwise follows the entries with a {@link ForeignReplay}. A campaign that still runs keeps its counted
+ * experiments, and starts its search again with the first entry of a new version.
  */
 public final class Campaign {
+    public static final List<ExportSection> EXPORT_SECTIONS = SearchViews.SECTIONS;
+
     private final CampaignRecord.Builder record;
     private final CampaignSummary.Builder summary;
     private final CampaignData data;
@@ -75,6 +72,26 @@ public final class Campaign {
 
     public boolean isRunning() {
         return running != null;
+    }
+
+    /** Returns whether the campaign has ended, and the log does not hold its end record yet. */
+    public boolean isEndPending() {
+        return record.getIsEndPending();
+    }
+
+    /** Returns the log index of the last event that outdates an end record in progress. */
+    public long getChangeIndex() {
+        return record.getChangeIndex();
+    }
+
+    /** Returns the facts of an ended campaign that have a meaning in every search version. */
+    public CampaignRecord toEndRecord() {
+        return record.build().toBuilder()
+                .clearSearchVersion()
+                .clearForeignSearchVersion()
+                .setTargetChecks(targetChecks.toRecord())
+                .setRecordedBytes(getStoredBytes())
+                .build();
     }
 
     /** Returns the search of a running campaign. Callers may set its task listener, and otherwise only read it. */
@@ -136,7 +153,7 @@ public final class Campaign {
         return switch (getSearch().getStatus()) {
             case BUDGET_EXHAUSTED -> StopReason.STOP_REASON_MAX_EXPERIMENTS;
             case FLAKY -> StopReason.STOP_REASON_FLAKY;
-
+            case UNTESTED -> StopReason.STOP_REASON_UNTESTED;
             default -> isOverTime ? StopReason.STOP_REASON_MAX_DURATION : StopReason.STOP_REASON_NONE;
         };
     }
@@ -147,7 +164,7 @@ public final class Campaign {
         if (running != null) {
             fillStatus(status, running.search(), timeMs);
         }
-        return status;
+        return status.setRevision(2 * record.getEndCount() + (running == null ? 0 : 1));
     }
 
     public ExportReply readPage(ExportSection section, long offset) {
@@ -156,17 +173,13 @@ public final class Campaign {
 
     /** Prepares a running campaign for the commands of the search version of {@code step}. */
     void followSearchVersion(Step step) {
-        if (step.hasCurrentSearch() == hasCurrentSearch()) {
+        if (step.searchVersion() == getHistoryVersion()) {
             return;
         }
         discardSearch();
-        if (step.hasCurrentSearch()) {
-            // The new search gets the whole duration, as it has to confirm every finding again.
-            record.setSearchVersion(step.searchVersion())
-                    .setOriginMs(step.timeMs())
-                    .clearProgress();
-        }
-        running = replayHistory();
+        // The new search gets the whole duration, as it has to confirm every finding again.
+        record.setSearchVersion(step.searchVersion()).setOriginMs(step.timeMs()).clearProgress();
+        loadSearch();
     }
 
     /** Tells a running search its share of the workers, so that it speculates only on workers that would be idle. */
@@ -181,114 +194,27 @@ public final class Campaign {
 
     /** Exports what the results of an entry have added to a running campaign, which costs less once than for each. */
     void finishEntry() {
-        data.extendAppendOnlySections(getSearch());
+        if (hasCurrentSearch()) {
+            data.extendAppendOnlySections(getSearch());
+        } else {
+            data.extendExperiments(getSearch());
+        }
     }
 
     Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
-        String workerId = worker.getWorkerId();
-        if (needsTargetChecks() && step.hasCurrentSearch()) {
-            String mixedBuilds = targetChecks.findMixedBuilds(report, workerId);
-            if (mixedBuilds != null) {
-                endCampaign(StopReason.STOP_REASON_MIXED_VERSIONS, mixedBuilds, step);
-                return Disposition.DISPOSITION_WRONG_VERSION;
-            }
-            Disposition refusal = targetChecks.checkReport(report, workerId, membership);
-            if (refusal == Disposition.DISPOSITION_WRONG_VERSION && !targetChecks.isVersionChosen()) {
-                endCampaign(StopReason.STOP_REASON_MIXED_VERSIONS, targetChecks.describeMixedVersions(workerId), step);
-            }
-            if (refusal != null) {
-                return refusal;
-            }
-            if (isFirstFailureOfTask(report)
-                    && !witnesses.acceptFailure(TaskReports.decodeRun(report).experiment(), worker, membership)) {
-                return Disposition.DISPOSITION_DISCARDED;
-            }
-        } else if (!TaskReports.hasNoFailedControl(report)) {
-            return Disposition.DISPOSITION_CONTROL_FAILED;
-        }
-        if (report.hasFailure()) {
-            applyFailure(report, membership.getMemberCount(), step);
-            return Disposition.DISPOSITION_FAILED_ATTEMPT;
-        }
-        return report.getResult().getKindCase() == TaskResultMessage.KindCase.KIND_NOT_SET
-                ? Disposition.DISPOSITION_DISCARDED
-                : applyResult(report, step);
-    }
-
-    private boolean isFirstFailureOfTask(TaskReport report) {
-        return report.getResult().hasRan()
-                && report.getResult().getRan().getJudgement().getOutcome() != OutcomeCode.OUTCOME_PASS
-                && getSearch().findOpenTask(report.getTaskId()) != null;
-    }
-
-    private Disposition applyResult(TaskReport report, Step step) {
-        TaskResultMessage result = report.getResult();
-        if (result.getTaskId() < 0 || result.getTaskId() >= Integer.MAX_VALUE) {
-            return Disposition.DISPOSITION_DISCARDED;
-        }
-        if (TaskReports.hasOtherTargetVersion(report, summary.getTargetVersion())) {
-            return Disposition.DISPOSITION_WRONG_VERSION;
-        }
-        if (running == null) {
-            return checkLateResult(report, step);
-        }
-        Search search = running.search();
-        if (!step.hasCurrentSearch()) {
-            return inheritResult(report, step);
-        }
-        Search.Effect effect;
-        try {
-            effect = search.applyResult(ResultPayloads.decodeResult(result, report.getIsCompressed()));
-        } catch (RuntimeException exception) {
-            // Every coordinator would throw here on every start. The history excludes this result, so it replays.
-            running = replayHistory();
-            endCampaign(
-                    StopReason.STOP_REASON_INTERNAL_ERROR,
-                    "the search failed on the result of task " + result.getTaskId() + ": "
-                            + Futures.describeFailure(exception),
-                    step);
-            return Disposition.DISPOSITION_DISCARDED;
-        }
-        boolean isFirst = !countedTaskIds.get((int) result.getTaskId());
-        if (effect == Search.Effect.IGNORED) {
-            return isFirst ? Disposition.DISPOSITION_DISCARDED : countDuplicate();
-        }
-        data.addResult(result, report.getIsCompressed());
-        countedTaskIds.set((int) result.getTaskId());
-        failedAttempts.removeTask(result.getTaskId());
-        countResult(report, step);
-        if (search.getStatus() == Search.Status.NONDETERMINISTIC) {
-            endCampaign(StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
-            return isFirst ? Disposition.DISPOSITION_COUNTED : Disposition.DISPOSITION_CONFLICT;
-        }
-        if (ProgressSampler.isDue(record, getElapsedMs(step.timeMs()))) {
-            ProgressSampler.addSample(record, search, getElapsedMs(step.timeMs()));
-        }
-        return Disposition.DISPOSITION_COUNTED;
-    }
-
-    private void applyFailure(TaskReport report, int memberCount, Step step) {
-        AttemptFailure failure = report.getFailure();
-        long taskId = report.getTaskId();
-        Task task = running == null || !step.hasCurrentSearch()
-                ? null
-                : running.search().findOpenTask(taskId);
-        if (task != null && failure.getKind() == FailureKind.FAILURE_KIND_LIMIT_EXCEEDED) {
-            endCampaign(StopReason.STOP_REASON_LIMIT_EXCEEDED, failure.getMessage(), step);
-        } else if (task != null && failedAttempts.addAndCheckExhausted(taskId, failure, memberCount)) {
-            if (failure.getKind() == FailureKind.FAILURE_KIND_TARGET && task instanceof Task.Run) {
-                applyResult(TaskReports.toMissingEvidence(report), step);
-            } else {
-                endCampaign(StopReason.STOP_REASON_INTERNAL_ERROR, failedAttempts.describeFailures(task), step);
-            }
-        }
+        return new ReportHandler(this, record, countedTaskIds).applyReport(report, worker, membership, step);
     }
 
     /** Publishes a verdict if the search was already complete up to its size at the barrier, and has stayed so. */
     void applyVerdict(VerdictProposal proposal, Membership membership, Step step) {
         int size = proposal.getCompleteUpTo();
+        if (running != null && !step.hasCurrentSearch()) {
+            if (!step.hasEndRecords() && getForeignReplay().inheritVerdict(proposal)) {
+                endCampaign(StopReason.STOP_REASON_COMPLETE, "", step);
+            }
+            return;
+        }
         if (running == null
-                || !step.hasCurrentSearch()
                 || size < 0
                 || size > getUnpublishedSize()
                 || !findUncheckedMembers(size, membership).isEmpty()
@@ -313,12 +239,64 @@ public final class Campaign {
                             STOP_REASON_MAX_DURATION,
                             STOP_REASON_FLAKY,
                             STOP_REASON_UNTESTED ->
-                        step.hasCurrentSearch() && stop.getReason() == findSpentBudget(step.timeMs());
+                        step.hasCurrentSearch()
+                                ? stop.getReason() == findSpentBudget(step.timeMs())
+                                : !step.hasEndRecords();
                     default -> false;
                 };
         if (isAllowed) {
             endCampaign(stop.getReason(), stop.getMessage(), step);
         }
+    }
+
+    /** Returns this campaign or, after the last part of another search version's end record, the one that it describes. */
+    Campaign applyEndPart(EndPart part, Step step) {
+        if (part.getChangeIndex() < record.getChangeIndex()) {
+            return this;
+        }
+        if (step.hasCurrentSearch()) {
+            if (part.getIsLast()) {
+                record.clearIsEndPending().setRecordedBytes(part.getRecord().getRecordedBytes());
+                setChangeIndex(step.index());
+            }
+            return this;
+        }
+        if (part.getChangeIndex() > record.getChangeIndex()) {
+            setChangeIndex(part.getChangeIndex());
+        }
+        part.getPagesList().forEach(data::stagePage);
+        if (!part.hasRecord()) {
+            return this;
+        }
+        data.adoptStagedPages();
+        running = null;
+        return new Campaign(
+                part.getRecord().toBuilder()
+                        .clearIsEndPending()
+                        .setChangeIndex(step.index())
+                        .build(),
+                data);
+    }
+
+    void applyLeaderStart(Step step) {
+        // The client for which the last leader was replaying may be gone.
+        discardReplay();
+        if (isEndPending()) {
+            requireEndRecord(step);
+        }
+    }
+
+    /** Returns whether the campaign counts as running, by a rule that every search version can follow. */
+    boolean isOpen(Step step) {
+        return step.hasEndRecords() ? isRunning() || isEndPending() : isRunning() && !record.getMayHaveEnded();
+    }
+
+    /** A reconstructed result is not final, because only another search restores its failing sets. */
+    boolean canResume(CampaignDefinition definition, Step step) {
+        return Verdicts.canResume(record, definition)
+                || (step.hasEndRecords()
+                        && record.getStatusBuilder().getIsReconstructed()
+                        && summary.getStopReason() != StopReason.STOP_REASON_NONDETERMINISTIC);
     }
 
     /** Returns whether {@code definition} would resume this campaign, and so replay more than one part of its history. */
@@ -342,10 +320,16 @@ public final class Campaign {
 
     /** Replaces the budgets, and continues the campaign if it ended without an answer and can now make progress. */
     void resumeCampaign(CampaignDefinition definition, Step step) {
+        setChangeIndex(step.index());
         Submissions.checkVersion(definition, summary);
-        if (!Verdicts.canResume(record, definition)) {
+        if (!canResume(definition, step)) {
             return;
         }
+        record.clearIsEndPending()
+                .clearRecordedBytes()
+                .clearMayHaveEnded()
+                .getStatusBuilder()
+                .clearIsReconstructed();
         targetChecks.setVersionChosen(!definition.getTarget().getVersion().isEmpty());
         if (running == null) {
             targetChecks.resetChecks();
@@ -359,7 +343,14 @@ public final class Campaign {
             getSearch().setMaxExperiments(CampaignData.toLimit(definition.getMaxExperiments()));
         }
         record.setMaxExperiments(definition.getMaxExperiments()).setMaxDurationMs(definition.getMaxDurationMs());
-        trackCompleteSize(step);
+        if (hasCurrentSearch()) {
+            trackCompleteSize(step);
+        }
+    }
+
+    /** Returns the size by which an ended campaign is retained, which is equal in every search version. */
+    long getRetainedBytes() {
+        return record.getRecordedBytes() > 0 ? record.getRecordedBytes() : getStoredBytes();
     }
 
     String getSubmissionKey() {
@@ -386,11 +377,24 @@ public final class Campaign {
         return record.getSearchVersion() == SearchVersion.CURRENT;
     }
 
-    private void loadSearch() {
-        if (!hasCurrentSearch()) {
-            discardSearch();
+    long getHistoryVersion() {
+        return record.getSearchVersion() != 0 ? record.getSearchVersion() : record.getForeignSearchVersion();
+    }
+
+    void loadSearch() {
+        Search search;
+        if (hasCurrentSearch()) {
+            search = getReplay().finishReplay();
+            replay = null;
+        } else {
+            record.setForeignSearchVersion(getHistoryVersion()).clearSearchVersion();
+            search = data.createSearch(data.getExperimentCount());
         }
-        running = replayHistory();
+        running = new Running(data.readDefinition(), search, new CampaignBlobs(data.readEncodedDefinition(), search));
+    }
+
+    ForeignReplay getForeignReplay() {
+        return new ForeignReplay(record, data, getSearch(), countedTaskIds, failedAttempts);
     }
 
     /** Keeps only what has a meaning in every search version. */
@@ -402,13 +406,12 @@ public final class Campaign {
         countedTaskIds.clear();
         failedAttempts.removeAllTasks();
         CompleteSizes.withdrawSizes(record, -1);
-        record.clearSearchVersion().clearWorkerShare().setInheritedExperimentCount(data.getExperimentCount());
-    }
-
-    private Running replayHistory() {
-        Search search = getReplay().finishReplay();
-        replay = null;
-        return new Running(data.readDefinition(), search, new CampaignBlobs(data.readEncodedDefinition(), search));
+        summary.clearCompleteUpTo();
+        record.clearForeignSearchVersion()
+                .clearMayHaveEnded()
+                .clearHasUnknownResult()
+                .clearWorkerShare()
+                .setInheritedExperimentCount(data.getExperimentCount());
     }
 
     private HistoryReplay getReplay() {
@@ -418,57 +421,39 @@ public final class Campaign {
         return replay;
     }
 
-    private Disposition inheritResult(TaskReport report, Step step) {
-        if (!TaskReports.isRunOfCampaign(report, getSubmissionKey())) {
-            return Disposition.DISPOSITION_DISCARDED;
-        }
-        Search search = getSearch();
-        if (search.inheritResult(TaskReports.decodeRun(report)) == Search.Effect.IGNORED) {
-            return Disposition.DISPOSITION_DUPLICATE;
-        }
-        countResult(report, step);
-        if (search.getStatus() == Search.Status.NONDETERMINISTIC) {
-            endCampaign(StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
-        }
-        return Disposition.DISPOSITION_COUNTED;
-    }
-
-    private void countResult(TaskReport report, Step step) {
-        record.setLastResultIndex(step.index());
-        TaskReports.addToTotals(report, record);
-        trackCompleteSize(step);
-    }
-
-    private Disposition countDuplicate() {
-        summary.setDuplicateResultCount(summary.getDuplicateResultCount() + 1);
-        return Disposition.DISPOSITION_DUPLICATE;
-    }
-
-    private void trackCompleteSize(Step step) {
+    void trackCompleteSize(Step step) {
         CompleteSizes.updateSizes(record, getSearch().getCompleteSize(), step.index());
     }
 
-    /** An ended campaign counts nothing more, but a copy that disagrees still retracts its verdict. */
-    private Disposition checkLateResult(TaskReport report, Step step) {
-        TaskResultMessage result = report.getResult();
-        if (step.searchVersion() != record.getSearchVersion() || !countedTaskIds.get((int) result.getTaskId())) {
-            return Disposition.DISPOSITION_DISCARDED;
-        }
-        return result.hasRan() && Verdicts.retractOnConflict(record, data.findResult(result.getTaskId()), report)
-                ? Disposition.DISPOSITION_CONFLICT
-                : countDuplicate();
-    }
-
-    private void endCampaign(StopReason reason, String message, Step step) {
+    void endCampaign(StopReason reason, String message, Step step) {
         Search search = getSearch();
         summary.setStopReason(reason);
         fillStatus(record.getStatusBuilder(), search, step.timeMs());
-        Verdicts.setVerdict(summary, reason, message);
         ProgressSampler.addSample(record, search, summary.getElapsedMs());
-        data.archiveSections(search, record.getProgressList());
+        if (hasCurrentSearch()) {
+            data.archiveSections(search, record.getProgressList());
+        } else {
+            getForeignReplay().archiveResult();
+        }
+        Verdicts.setVerdict(summary, reason, message);
         record.clearProgress().setEndedAtMs(step.timeMs()).setEndCount(record.getEndCount() + 1);
         failedAttempts.removeAllTasks();
         running = null;
+        requireEndRecord(step);
+    }
+
+    void requireEndRecord(Step step) {
+        record.setIsEndPending(step.hasEndRecords());
+        // Another search version may have ended the campaign at an earlier index, and its record must stay valid.
+        if (step.hasCurrentSearch()) {
+            setChangeIndex(step.index());
+        }
+    }
+
+    /** Makes the parts of earlier end records ineffective. */
+    private void setChangeIndex(long logIndex) {
+        record.setChangeIndex(logIndex);
+        data.discardStagedPages();
     }
 
     private void fillStatus(CampaignStatus.Builder status, Search search, long timeMs) {
@@ -482,7 +467,7 @@ public final class Campaign {
         }
     }
 
-    private long getElapsedMs(long timeMs) {
+    long getElapsedMs(long timeMs) {
         return timeMs - record.getOriginMs();
     }
 }

@@ -12,11 +12,14 @@ import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.HistoryItem;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.campaign.proto.ProgressSample;
+import org.ldfi.campaign.proto.SectionPage;
+import org.ldfi.model.Judgement;
 import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.FailingSetCodec;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.proto.CountedExperimentMessage;
-import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.TaskResultMessage;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,21 +27,25 @@ import tools.jackson.databind.json.JsonMapper;
  * append-only export sections grow with each result, so that the end of a large campaign does not stall the log. */
 final class CampaignData {
     private static final long NO_TASK_ID = -1;
+    private static final int LIST_COUNT = SearchViews.SECTIONS.size() + 3;
 
     private final ItemList definition;
     private final ItemList history;
     /** One list for each of {@link SearchViews#SECTIONS}. Those that are not append-only are empty until the end. */
     private final List<ItemList> sections;
+    /** The pages of another search version's end record, until its last part is applied. */
+    private final ItemList stagedPages;
 
     private CampaignData(List<ItemList> lists) {
         this.definition = lists.get(0);
         this.history = lists.get(1);
-        this.sections = lists.subList(2, lists.size());
+        this.sections = lists.subList(2, LIST_COUNT - 1);
+        this.stagedPages = lists.get(LIST_COUNT - 1);
     }
 
     static CampaignData create(BlobPool pool, CampaignDefinition definition) {
         ItemList encodedDefinition = ItemList.of(pool, Stream.of(definition.toByteString()));
-        Stream<ItemList> emptyLists = Stream.generate(() -> new ItemList(pool)).limit(1L + SearchViews.SECTIONS.size());
+        Stream<ItemList> emptyLists = Stream.generate(() -> new ItemList(pool)).limit(LIST_COUNT - 1L);
         CampaignData data = new CampaignData(
                 Stream.concat(Stream.of(encodedDefinition), emptyLists).toList());
         data.addBudgetChange(definition.getMaxExperiments());
@@ -49,6 +56,10 @@ final class CampaignData {
         List<ItemList> lists = new ArrayList<>();
         for (int chunkCount : chunkCounts) {
             lists.add(ItemList.readFrom(pool, input, chunkCount));
+        }
+        if (lists.size() < LIST_COUNT) {
+            // Formats 1 and 3 have no staged pages.
+            lists.add(new ItemList(pool));
         }
         return new CampaignData(lists);
     }
@@ -73,8 +84,12 @@ final class CampaignData {
 
     /** Records the experiments and the lineage that {@code search} has gained since the last call. */
     void extendAppendOnlySections(Search search) {
-        extendSection(ExportSection.EXPORT_SECTION_EXPERIMENTS, search, List.of());
+        extendExperiments(search);
         extendSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS, search, List.of());
+    }
+
+    void extendExperiments(Search search) {
+        extendSection(ExportSection.EXPORT_SECTION_EXPERIMENTS, search, List.of());
     }
 
     int getExperimentCount() {
@@ -84,20 +99,21 @@ final class CampaignData {
     /** Deletes the history and the lineage, which belong to one search version. The experiments stay. */
     void discardHistory() {
         history.clearItems();
+        stagedPages.clearItems();
         getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).clearItems();
     }
 
     /**
      * Deletes the experiments on real services, and returns their number. ldfi's own proxy injects their faults, so the
-     * same fault set is another experiment in another version. Release 0.1.0 gave such results no notes, and no version.
+     * same fault set is another experiment in another version.
      */
     int discardServiceExperiments() {
-        boolean mayBeServices = mayBeServices(readDefinition().getTarget());
-        return getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS).removeItems(item -> {
-            JudgementMessage judgement = SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)
-                    .getJudgement();
-            return judgement.hasNotes() || (mayBeServices && !judgement.hasTargetVersion());
-        });
+        boolean holdsServices = holdsServices(readDefinition().getTarget());
+        return getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
+                .removeItems(item -> holdsServices
+                        || SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)
+                                .getJudgement()
+                                .hasNotes());
     }
 
     void addBudgetChange(long maxExperiments) {
@@ -120,18 +136,34 @@ final class CampaignData {
                 .getResult();
     }
 
-    /**
-     * Starts a search that has inherited the first {@code inheritedCount} experiments. The history's first item sets the
-     * budget.
-     */
+    /** Streams the judgement of each run in the history. */
+    Stream<Judgement> streamJudgements() {
+        return history.streamItems()
+                .map(item ->
+                        SolverCodec.parseMessage(HistoryItem.parser(), item).getResult())
+                .filter(TaskResultMessage::hasRan)
+                .map(result -> SolverCodec.decodeJudgement(result.getRan().getJudgement()));
+    }
+
+    /** Starts the replay of the history, whose first item sets the budget. */
     HistoryReplay startReplay(int inheritedCount) {
+        return new HistoryReplay(
+                createSearch(inheritedCount), history.streamItems().iterator());
+    }
+
+    /** Returns a search without a budget that has inherited the first {@code inheritedCount} experiments. */
+    Search createSearch(int inheritedCount) {
+        CampaignDefinition parsed = readDefinition();
         Stream<CountedExperiment> inherited = getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
                 .streamItems()
                 .limit(inheritedCount)
                 .map(item -> SolverCodec.decodeCountedExperiment(
                         SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)));
-        Search search = new Search(SolverCodec.decodeOptions(readDefinition().getSearchOptions()), 0, inherited);
-        return new HistoryReplay(search, history.streamItems().iterator());
+        return new Search(
+                SolverCodec.decodeOptions(parsed.getSearchOptions()),
+                0,
+                inherited,
+                parsed.getTarget().getIsSelfContained());
     }
 
     long getHistoryBytes() {
@@ -146,6 +178,40 @@ final class CampaignData {
     /** Completes the export sections, and moves everything off the heap. */
     void archiveSections(Search search, List<ProgressSample> progress) {
         SearchViews.SECTIONS.forEach(section -> extendSection(section, search, progress));
+        getLists().forEach(ItemList::flushTail);
+    }
+
+    /** As {@link #archiveSections}, for a campaign whose lineage belongs to another search version. */
+    void archiveWithoutLineage(Search search, FailingSetDiagram failingSets, List<ProgressSample> progress) {
+        extendExperiments(search);
+        extendSection(ExportSection.EXPORT_SECTION_PROGRESS, search, progress);
+        getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).clearItems();
+        FailingSetCodec.encodeItems(failingSets)
+                .forEachOrdered(item ->
+                        getSection(ExportSection.EXPORT_SECTION_FAILING_SETS).addItem(item, 0));
+        getLists().forEach(ItemList::flushTail);
+    }
+
+    void stagePage(SectionPage page) {
+        stagedPages.addItem(page.toByteString(), 0);
+    }
+
+    void discardStagedPages() {
+        stagedPages.clearItems();
+    }
+
+    /** Replaces the export with the staged pages, of which a repeated append or a new leader may have logged copies. */
+    void adoptStagedPages() {
+        history.clearItems();
+        sections.forEach(ItemList::clearItems);
+        stagedPages.streamItems().forEachOrdered(encoded -> {
+            SectionPage page = SolverCodec.parseMessage(SectionPage.parser(), encoded);
+            ItemList section = getSection(page.getSection());
+            page.getItemsList().stream()
+                    .skip(section.getItemCount() - page.getOffset())
+                    .forEachOrdered(item -> section.addItem(item, 0));
+        });
+        stagedPages.clearItems();
         getLists().forEach(ItemList::flushTail);
     }
 
@@ -170,7 +236,9 @@ final class CampaignData {
 
     /** Returns every list, in the order that {@link #readFrom} expects. */
     List<ItemList> getLists() {
-        return Stream.concat(Stream.of(definition, history), sections.stream()).toList();
+        return Stream.of(List.of(definition, history), sections, List.of(stagedPages))
+                .flatMap(List::stream)
+                .toList();
     }
 
     private ItemList getSection(ExportSection section) {
@@ -183,14 +251,14 @@ final class CampaignData {
                 .forEachOrdered(item -> list.addItem(item, 0));
     }
 
-    /** Only the workers know what a registered target is. */
-    private static boolean mayBeServices(PinnedTarget target) {
+    /** Release 0.1.0 gave the results of services no notes, so only a specification identifies them. */
+    private static boolean holdsServices(PinnedTarget target) {
         return !target.getIsSelfContained()
-                && (target.getSpecification().isEmpty()
-                        || JsonMapper.shared()
-                                .readTree(target.getSpecification())
-                                .path("type")
-                                .asString("")
-                                .equals("http-services"));
+                && !target.getSpecification().isEmpty()
+                && JsonMapper.shared()
+                        .readTree(target.getSpecification())
+                        .path("type")
+                        .asString("")
+                        .equals("http-services");
     }
 }

@@ -37,11 +37,12 @@ import org.ldfi.model.InputException;
 
 /** Applies log entries. Every command is idempotent, and is checked against logged facts alone. */
 public final class CampaignStateMachine {
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
-    /** The version of releases 0.1.0 and 0.2.0, whose fields are a subset of the present ones. No release wrote version 2. */
-    private static final int FIRST_FORMAT_VERSION = 1;
+    /** The fields of each version are a subset of the next one's. Releases 0.1.0 and 0.2.0 both wrote version 1. */
+    private static final List<Integer> READABLE_FORMAT_VERSIONS = List.of(1, 3, FORMAT_VERSION);
 
+    /** Campaign ids depend on this value, so a later release must apply it unchanged to the entries of these formats. */
     private static final int MAX_RUNNING_CAMPAIGN_COUNT = 100;
     /** A worker that has heard nothing for this many leaderships discards its state. */
     private static final int MAX_LEADER_COUNT = 1000;
@@ -74,7 +75,7 @@ public final class CampaignStateMachine {
             return null;
         }
         timeMs = Math.max(timeMs, whole.getTimeMs());
-        Step step = new Step(index, timeMs, whole.getSearchVersion());
+        Step step = new Step(index, timeMs, whole.getSearchVersion(), whole.getFormatVersion());
         runningCampaignsById.values().forEach(campaign -> campaign.followSearchVersion(step));
         List<Message> outcomes = new ArrayList<>(whole.getCommandsCount());
         for (Command command : whole.getCommandsList()) {
@@ -85,7 +86,9 @@ public final class CampaignStateMachine {
                         .setMessage(Objects.toString(exception.getMessage()))
                         .build());
             }
-            if (runningCampaignsById.values().removeIf(campaign -> !campaign.isRunning())) {
+            boolean hasEnded = runningCampaignsById.values().removeIf(campaign -> !campaign.isRunning());
+            // Every search version sees an end record at the same index, so all delete the same campaigns.
+            if (step.hasEndRecords() ? command.getEndPart().getIsLast() : hasEnded) {
                 enforceRetention();
             }
         }
@@ -199,13 +202,15 @@ public final class CampaignStateMachine {
             case SUBMISSION -> {
                 return applySubmission(command.getSubmission(), step);
             }
-            case LEADER_START -> applyLeaderStart(command.getLeaderStart(), leaderNonce);
+            case LEADER_START -> applyLeaderStart(command.getLeaderStart(), leaderNonce, step);
             case VERDICT -> applyVerdict(command.getVerdict(), step);
             case STOP -> getCampaign(command.getStop().getCampaignId()).applyStop(command.getStop(), step);
             case WORKER_CHANGE -> membership.applyWorkerChange(command.getWorkerChange());
             case MEMBERSHIP_CHANGE -> membership.applyRequest(command.getMembershipChange());
             case REPLAY_CAMPAIGN_ID ->
                 getCampaign(command.getReplayCampaignId()).replayPart();
+            case END_PART ->
+                putCampaign(getCampaign(command.getEndPart().getCampaignId()).applyEndPart(command.getEndPart(), step));
             case KIND_NOT_SET -> {}
         }
         return Empty.getDefaultInstance();
@@ -223,16 +228,17 @@ public final class CampaignStateMachine {
         Campaign campaign = findCampaign(definition).orElse(null);
         boolean isNew = campaign == null;
         if (campaign == null) {
-            if (runningCampaignsById.size() >= MAX_RUNNING_CAMPAIGN_COUNT) {
-                throw new InputException(MAX_RUNNING_CAMPAIGN_COUNT
-                        + " campaigns are running, which is the limit; wait for one to end, or cancel one");
-            }
+            checkCampaignLimit(step);
             campaign = Submissions.createCampaign(++lastCampaignId, submission, pool, step);
         } else if (!Submissions.isSameCampaign(campaign.getDefinition(), definition)) {
             campaign.discardReplay();
             throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "
                     + campaign.getId() + ", which has another target or other search options");
         } else if (submission.getRequest().getResume()) {
+            // The releases without end records resumed a campaign beyond the limit.
+            if (step.hasEndRecords() && !campaign.isOpen(step) && campaign.canResume(definition, step)) {
+                checkCampaignLimit(step);
+            }
             campaign.resumeCampaign(definition, step);
         }
         putCampaign(campaign);
@@ -242,15 +248,25 @@ public final class CampaignStateMachine {
                 .build();
     }
 
+    private void checkCampaignLimit(Step step) {
+        if (campaignsById.values().stream()
+                        .filter(campaign -> campaign.isOpen(step))
+                        .count()
+                >= MAX_RUNNING_CAMPAIGN_COUNT) {
+            campaignsById.values().forEach(Campaign::discardReplay);
+            throw new InputException(MAX_RUNNING_CAMPAIGN_COUNT
+                    + " campaigns are running, which is the limit; wait for one to end, or cancel one");
+        }
+    }
+
     private Optional<Campaign> findCampaign(CampaignDefinition definition) {
         return campaignsById.values().stream()
                 .filter(other -> other.getSubmissionKey().equals(definition.getSubmissionKey()))
                 .findFirst();
     }
 
-    private void applyLeaderStart(LeaderStart start, long leaderNonce) {
-        // The client for which the last leader was replaying may be gone.
-        campaignsById.values().forEach(Campaign::discardReplay);
+    private void applyLeaderStart(LeaderStart start, long leaderNonce, Step step) {
+        campaignsById.values().forEach(campaign -> campaign.applyLeaderStart(step));
         if (leaders.stream().noneMatch(leader -> leader.getLeaderNonce() == leaderNonce)) {
             leaders.add(LogPosition.newBuilder()
                     .setLeaderNonce(leaderNonce)
@@ -273,7 +289,7 @@ public final class CampaignStateMachine {
 
     private void enforceRetention() {
         List<Campaign> newestFirst = campaignsById.values().stream()
-                .filter(campaign -> !campaign.isRunning())
+                .filter(campaign -> !campaign.isRunning() && !campaign.isEndPending())
                 .sorted(Comparator.comparingLong(Campaign::getEndedAtMs)
                         .thenComparingLong(Campaign::getId)
                         .reversed())
@@ -281,7 +297,7 @@ public final class CampaignStateMachine {
         long byteCount = 0;
         for (int index = 0; index < newestFirst.size(); index++) {
             Campaign campaign = newestFirst.get(index);
-            byteCount += campaign.getStoredBytes();
+            byteCount += campaign.getRetainedBytes();
             if ((index >= retention.getMaxCampaignCount() || byteCount > retention.getMaxBytes())
                     && timeMs - campaign.getEndedAtMs() > retention.getMinAgeMs()) {
                 deleteCampaign(campaign);
@@ -303,9 +319,9 @@ public final class CampaignStateMachine {
     }
 
     private static void checkFormatVersion(int version) {
-        if (version != FORMAT_VERSION && version != FIRST_FORMAT_VERSION) {
-            throw new IllegalStateException("the log has format version " + version + "; this ldfi reads versions "
-                    + FIRST_FORMAT_VERSION + " and " + FORMAT_VERSION);
+        if (!READABLE_FORMAT_VERSIONS.contains(version)) {
+            throw new IllegalStateException(
+                    "the log has format version " + version + "; this ldfi reads versions " + READABLE_FORMAT_VERSIONS);
         }
     }
 }

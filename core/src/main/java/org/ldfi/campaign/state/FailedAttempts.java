@@ -78,6 +78,14 @@ public final class FailedAttempts {
                         && Set.copyOf(workerIds).size() >= Math.min(REQUIRED_FAILURE_COUNT, memberCount));
     }
 
+    /** Returns whether the target has failed on some task often enough for a missing-evidence result. */
+    boolean hasRepeatedTargetFailure() {
+        return failuresByTaskId
+                .keySet()
+                .longStream()
+                .anyMatch(id -> id >= 0 && isExhausted(id, FailureKind.FAILURE_KIND_TARGET, 1));
+    }
+
     void removeTask(long taskId) {
         failuresByTaskId.remove(taskId);
     }

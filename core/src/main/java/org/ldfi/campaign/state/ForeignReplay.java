@@ -1,0 +1,92 @@
+package org.ldfi.campaign.state;
+
+import java.util.BitSet;
+import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.VerdictProposal;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.proto.TaskResultMessage;
+
+/**
+ * Applies the entries of another search version to a running campaign. Their solver jobs and observations mean nothing
+ * here, so {@code search} only counts their experiments, and the history holds only their judgements.
+ */
+record ForeignReplay(
+        CampaignRecord.Builder record,
+        CampaignData data,
+        Search search,
+        BitSet countedTaskIds,
+        FailedAttempts failedAttempts) {
+    Disposition inheritResult(TaskReport report, Step step) {
+        TaskResultMessage result = report.getResult();
+        if (!TaskReports.isRunOfCampaign(report, getSummary().getSubmissionKey())) {
+            record.setHasUnknownResult(record.getHasUnknownResult() || result.hasRan());
+            return Disposition.DISPOSITION_DISCARDED;
+        }
+        search.inheritResult(TaskReports.decodeRun(report));
+        if (countedTaskIds.get((int) result.getTaskId())) {
+            return Disposition.DISPOSITION_DUPLICATE;
+        }
+        TaskResultMessage.Builder stored = result.toBuilder();
+        stored.getRanBuilder().clearObservation();
+        data.addResult(stored.build(), false);
+        countedTaskIds.set((int) result.getTaskId());
+        failedAttempts.removeTask(result.getTaskId());
+        record.setLastResultIndex(step.index());
+        TaskReports.addToTotals(report, record);
+        return Disposition.DISPOSITION_COUNTED;
+    }
+
+    void inheritFailure(TaskReport report) {
+        FailureKind kind = report.getFailure().getKind();
+        if (kind == FailureKind.FAILURE_KIND_TARGET) {
+            failedAttempts.addFailure(report.getTaskId(), report.getFailure());
+        } else if (kind == FailureKind.FAILURE_KIND_INTERNAL || kind == FailureKind.FAILURE_KIND_LIMIT_EXCEEDED) {
+            record.setMayHaveEnded(true);
+        }
+    }
+
+    /** Returns whether {@code proposal} ended the campaign, with a verdict that its experiments bear out. */
+    boolean inheritVerdict(VerdictProposal proposal) {
+        int size = proposal.getCompleteUpTo();
+        boolean isFinal = size == getSummary().getMaxFaults();
+        record.setMayHaveEnded(isFinal);
+        if (isFinal && (record.getLastResultIndex() > proposal.getBarrierIndex() || !allowsVerdict(size))) {
+            return false;
+        }
+        getSummary().setCompleteUpTo(size);
+        return isFinal;
+    }
+
+    /** Adds the findings to the status and the export of a campaign that is ending. */
+    void archiveResult() {
+        CampaignSummary.Builder summary = getSummary();
+        if (summary.getStopReason() == StopReason.STOP_REASON_NONDETERMINISTIC
+                || !allowsVerdict(summary.getCompleteUpTo())) {
+            summary.clearCompleteUpTo();
+        }
+        ReconstructedResult result = deriveResult();
+        result.fillStatus(record.getStatusBuilder());
+        data.archiveWithoutLineage(search, result.getFailingSets(), record.getProgressList());
+    }
+
+    /** A failed attempt does not name its experiment, so a finding that came from such attempts cannot be restored. */
+    private boolean allowsVerdict(int size) {
+        return !record.getHasUnknownResult()
+                && !failedAttempts.hasRepeatedTargetFailure()
+                && search.getExperimentCount() > 0
+                && deriveResult().allowsVerdict(size);
+    }
+
+    private ReconstructedResult deriveResult() {
+        return new ReconstructedResult(search, data, record.getInheritedExperimentCount());
+    }
+
+    private CampaignSummary.Builder getSummary() {
+        return record.getStatusBuilder().getSummaryBuilder();
+    }
+}

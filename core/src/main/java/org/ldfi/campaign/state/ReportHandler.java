@@ -1,0 +1,189 @@
+package org.ldfi.campaign.state;
+
+import java.util.BitSet;
+import java.util.Objects;
+import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.proto.AttemptFailure;
+import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.transfer.ResultPayloads;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.Task;
+import org.ldfi.solver.proto.OutcomeCode;
+import org.ldfi.solver.proto.TaskResultMessage;
+
+/** Applies the workers' reports to one {@link Campaign}. */
+final class ReportHandler {
+    private final Campaign campaign;
+    private final CampaignRecord.Builder record;
+    private final CampaignSummary.Builder summary;
+    private final CampaignData data;
+    private final BitSet countedTaskIds;
+    private final FailedAttempts failedAttempts;
+    private final TargetChecks targetChecks;
+    private final FailureWitnesses witnesses;
+
+    ReportHandler(Campaign campaign, CampaignRecord.Builder record, BitSet countedTaskIds) {
+        this.campaign = campaign;
+        this.record = record;
+        this.summary = record.getStatusBuilder().getSummaryBuilder();
+        this.data = campaign.getData();
+        this.countedTaskIds = countedTaskIds;
+        this.failedAttempts = campaign.getFailedAttempts();
+        this.targetChecks = campaign.getTargetChecks();
+        this.witnesses = campaign.getWitnesses();
+    }
+
+    Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
+        String workerId = worker.getWorkerId();
+        if (campaign.needsTargetChecks()) {
+            String mixedBuilds = targetChecks.findMixedBuilds(report, workerId);
+            if (mixedBuilds != null) {
+                endWithMixedVersions(mixedBuilds, step);
+                return Disposition.DISPOSITION_WRONG_VERSION;
+            }
+            Disposition refusal = targetChecks.checkReport(report, workerId, membership);
+            if (refusal == Disposition.DISPOSITION_WRONG_VERSION && !targetChecks.isVersionChosen()) {
+                endWithMixedVersions(targetChecks.describeMixedVersions(workerId), step);
+            }
+            if (refusal != null) {
+                return refusal;
+            }
+            if (step.hasCurrentSearch()
+                    && isFirstFailureOfTask(report)
+                    && !witnesses.acceptFailure(TaskReports.decodeRun(report).experiment(), worker, membership)) {
+                return Disposition.DISPOSITION_DISCARDED;
+            }
+        } else if (!TaskReports.hasNoFailedControl(report)) {
+            return Disposition.DISPOSITION_CONTROL_FAILED;
+        }
+        if (report.hasFailure()) {
+            applyFailure(report, membership.getMemberCount(), step);
+            return Disposition.DISPOSITION_FAILED_ATTEMPT;
+        }
+        return report.getResult().getKindCase() == TaskResultMessage.KindCase.KIND_NOT_SET
+                ? Disposition.DISPOSITION_DISCARDED
+                : applyResult(report, step);
+    }
+
+    /** Release 0.1.0 continued such a campaign, so the later results of another search version must stay counted. */
+    private void endWithMixedVersions(String message, Step step) {
+        if (step.hasCurrentSearch()) {
+            campaign.endCampaign(StopReason.STOP_REASON_MIXED_VERSIONS, message, step);
+        } else {
+            record.setMayHaveEnded(true);
+        }
+    }
+
+    private boolean isFirstFailureOfTask(TaskReport report) {
+        return report.getResult().hasRan()
+                && report.getResult().getRan().getJudgement().getOutcome() != OutcomeCode.OUTCOME_PASS
+                && campaign.getSearch().findOpenTask(report.getTaskId()) != null;
+    }
+
+    private Disposition applyResult(TaskReport report, Step step) {
+        TaskResultMessage result = report.getResult();
+        if (result.getTaskId() < 0 || result.getTaskId() >= Integer.MAX_VALUE) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
+        if (TaskReports.hasOtherTargetVersion(report, summary.getTargetVersion())) {
+            return Disposition.DISPOSITION_WRONG_VERSION;
+        }
+        if (!campaign.isRunning()) {
+            return checkLateResult(report, step);
+        }
+        Search search = campaign.getSearch();
+        if (!step.hasCurrentSearch()) {
+            return inheritResult(report, step);
+        }
+        Search.Effect effect;
+        try {
+            effect = search.applyResult(ResultPayloads.decodeResult(result, report.getIsCompressed()));
+        } catch (RuntimeException exception) {
+            // Every coordinator would throw here on every start. The history excludes this result, so it replays.
+            campaign.loadSearch();
+            campaign.endCampaign(
+                    StopReason.STOP_REASON_INTERNAL_ERROR,
+                    "the search failed on the result of task " + result.getTaskId() + ": "
+                            + Futures.describeFailure(exception),
+                    step);
+            return Disposition.DISPOSITION_DISCARDED;
+        }
+        boolean isFirst = !countedTaskIds.get((int) result.getTaskId());
+        if (effect == Search.Effect.IGNORED) {
+            return isFirst ? Disposition.DISPOSITION_DISCARDED : countDuplicate();
+        }
+        data.addResult(result, report.getIsCompressed());
+        countedTaskIds.set((int) result.getTaskId());
+        failedAttempts.removeTask(result.getTaskId());
+        countResult(report, step);
+        if (search.getStatus() == Search.Status.NONDETERMINISTIC) {
+            campaign.endCampaign(
+                    StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
+            return isFirst ? Disposition.DISPOSITION_COUNTED : Disposition.DISPOSITION_CONFLICT;
+        }
+        if (ProgressSampler.isDue(record, campaign.getElapsedMs(step.timeMs()))) {
+            ProgressSampler.addSample(record, search, campaign.getElapsedMs(step.timeMs()));
+        }
+        return Disposition.DISPOSITION_COUNTED;
+    }
+
+    private void applyFailure(TaskReport report, int memberCount, Step step) {
+        AttemptFailure failure = report.getFailure();
+        long taskId = report.getTaskId();
+        if (campaign.isRunning() && !step.hasCurrentSearch()) {
+            campaign.getForeignReplay().inheritFailure(report);
+            return;
+        }
+        Task task = !campaign.isRunning() ? null : campaign.getSearch().findOpenTask(taskId);
+        if (task != null && failure.getKind() == FailureKind.FAILURE_KIND_LIMIT_EXCEEDED) {
+            campaign.endCampaign(StopReason.STOP_REASON_LIMIT_EXCEEDED, failure.getMessage(), step);
+        } else if (task != null && failedAttempts.addAndCheckExhausted(taskId, failure, memberCount)) {
+            if (failure.getKind() == FailureKind.FAILURE_KIND_TARGET && task instanceof Task.Run) {
+                applyResult(TaskReports.toMissingEvidence(report), step);
+            } else {
+                campaign.endCampaign(
+                        StopReason.STOP_REASON_INTERNAL_ERROR, failedAttempts.describeFailures(task), step);
+            }
+        }
+    }
+
+    private Disposition inheritResult(TaskReport report, Step step) {
+        Disposition disposition = campaign.getForeignReplay().inheritResult(report, step);
+        String nondeterminism = campaign.getSearch().getNondeterminism();
+        if (nondeterminism != null) {
+            campaign.endCampaign(StopReason.STOP_REASON_NONDETERMINISTIC, nondeterminism, step);
+        }
+        return disposition;
+    }
+
+    private void countResult(TaskReport report, Step step) {
+        record.setLastResultIndex(step.index());
+        TaskReports.addToTotals(report, record);
+        campaign.trackCompleteSize(step);
+    }
+
+    private Disposition countDuplicate() {
+        summary.setDuplicateResultCount(summary.getDuplicateResultCount() + 1);
+        return Disposition.DISPOSITION_DUPLICATE;
+    }
+
+    /** An ended campaign counts nothing more, but a copy that disagrees still retracts its verdict. */
+    private Disposition checkLateResult(TaskReport report, Step step) {
+        TaskResultMessage result = report.getResult();
+        if (step.searchVersion() != campaign.getHistoryVersion() || !countedTaskIds.get((int) result.getTaskId())) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
+        if (!result.hasRan() || !Verdicts.retractOnConflict(record, data.findResult(result.getTaskId()), report)) {
+            return countDuplicate();
+        }
+        record.setEndCount(record.getEndCount() + 1);
+        campaign.requireEndRecord(step);
+        return Disposition.DISPOSITION_CONFLICT;
+    }
+}

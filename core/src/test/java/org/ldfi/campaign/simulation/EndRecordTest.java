@@ -1,0 +1,250 @@
+package org.ldfi.campaign.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.ldfi.campaign.ArchiveStore;
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.LogStateMachine;
+import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CancelRequest;
+import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.EndPart;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.proto.SectionPage;
+import org.ldfi.campaign.proto.Verdict;
+import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.model.TargetException;
+import org.ldfi.solver.Finding;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+
+/** Replays a committed log as another search version would, which cannot interpret its tasks. */
+class EndRecordTest {
+    private static final int SEED_COUNT = 100;
+    private static final long TIMEOUT_MS = 600_000;
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(1, CoordinatorOptions.DEFAULT);
+
+    @Test
+    void anotherSearchVersionHasTheSameStatusAndExportAfterRandomFaults() {
+        LongStream.range(0, SEED_COUNT)
+                .parallel()
+                .mapToObj(EndRecordTest::runScenario)
+                .forEach(original -> {
+                    CampaignStateMachine replayed = replayLog(original, entry -> {});
+
+                    assertThat(describeCampaigns(replayed)).isEqualTo(describeCampaigns(original.checker.getState()));
+                });
+    }
+
+    @Test
+    void aLogWithoutEndRecordsGivesTheSameVerdictsAndFindingsAfterRandomFaults() {
+        LongStream.range(0, SEED_COUNT).parallel().forEach(index -> {
+            SimulatedCluster original = runScenario(2 * index);
+            CampaignStateMachine replayed = replayLog(original, EndRecordTest::convertToFormat3);
+
+            for (Campaign campaign : original.checker.getState().getCampaigns()) {
+                assertThat(describeAnswer(replayed.getCampaign(campaign.getId())))
+                        .as("seed " + 2 * index)
+                        .isEqualTo(describeAnswer(campaign));
+            }
+        });
+    }
+
+    @Test
+    void aCancellationIsAcknowledgedOnlyOnceAnotherSearchVersionCanReplayIt() {
+        CampaignStatus acknowledged = cancelAfterFirstFinding();
+
+        CampaignStatus.Builder replayed =
+                replayLog(cluster, entry -> {}).getCampaign(1).getStatus(0);
+
+        assertThat(replayed.getSummary()).isEqualTo(acknowledged.getSummary());
+        assertThat(replayed.getFindingsList()).isNotEmpty().isEqualTo(acknowledged.getFindingsList());
+    }
+
+    @Test
+    void anEndRecordSurvivesRepeatedPartsAndASnapshotAfterEach() throws IOException {
+        cancelAfterFirstFinding();
+        List<LogEntry> recordEntries = new ArrayList<>();
+        CampaignStateMachine state = replayLog(cluster, entry -> {
+            if (entry.getCommandsList().stream().anyMatch(Command::hasEndPart)) {
+                recordEntries.add(entry.build());
+                entry.clearCommands();
+            }
+        });
+        LogEntry entry = recordEntries.get(0);
+        EndPart whole = entry.getCommandsList().stream()
+                .filter(Command::hasEndPart)
+                .findFirst()
+                .orElseThrow()
+                .getEndPart();
+        List<EndPart> parts = new ArrayList<>();
+        for (SectionPage page : whole.getPagesList()) {
+            parts.add(whole.toBuilder()
+                    .clearIsLast()
+                    .clearRecord()
+                    .clearPages()
+                    .addPages(page)
+                    .build());
+        }
+        parts.add(whole.toBuilder().clearPages().build());
+
+        for (EndPart part : parts) {
+            Command command = Command.newBuilder().setEndPart(part).build();
+            state.applyEntry(
+                    state.getAppliedIndex() + 1,
+                    entry.getTerm(),
+                    entry.toBuilder()
+                            .clearCommands()
+                            .addCommands(command)
+                            .addCommands(command)
+                            .build());
+            state = copyThroughSnapshot(state);
+        }
+
+        assertThat(describeCampaigns(state)).isEqualTo(describeCampaigns(cluster.checker.getState()));
+    }
+
+    @Test
+    void aLogWithoutEndRecordsKeepsMoreCampaignsThanMayRunAtOnce() {
+        for (int index = 0; index < 104; index++) {
+            long id = cluster.submit(defineCampaign("night-" + index, 0));
+            cluster.simulator.runUntil(() -> !cluster.getCampaign(id).isRunning(), TIMEOUT_MS);
+        }
+
+        assertThat(replayLog(cluster, EndRecordTest::convertToFormat3).getCampaigns())
+                .hasSize(104)
+                .allMatch(campaign -> campaign.getStatus(0).getSummary().getVerdict() == Verdict.VERDICT_NO_BUG);
+    }
+
+    @Test
+    void aVerdictWhoseOnlyFindingCameFromFailedAttemptsIsSearchedAgain() {
+        CampaignDefinition.Builder definition = defineCampaign("example", 1);
+        definition.getSearchOptionsBuilder().addInclude("crash:ratings.0");
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            if (run.experiment().faults().size() > 0) {
+                throw new TargetException("the target exited");
+            }
+            return evidence;
+        };
+        assertThat(cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS).getVerdict())
+                .isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+
+        assertThat(replayLog(cluster, EndRecordTest::convertToFormat3)
+                        .getCampaign(1)
+                        .isRunning())
+                .isTrue();
+    }
+
+    @Test
+    void aResumeBeyondTheLimitOfRunningCampaignsIsRefused() {
+        cancelAfterFirstFinding();
+        for (int index = 0; index < 100; index++) {
+            cluster.submit(defineCampaign("slow-" + index, 1).setExperimentDelayMs(TIMEOUT_MS));
+        }
+
+        assertThatThrownBy(() -> cluster.resume(defineCampaign("example", 2)))
+                .hasMessageContaining("100 campaigns are running");
+
+        cluster.resume(defineCampaign("slow-0", 1));
+        cancelCampaign(2);
+        cluster.resume(defineCampaign("example", 2));
+        assertThat(cluster.checker.getState().getRunningCampaigns()).hasSize(100);
+    }
+
+    private CampaignStatus cancelAfterFirstFinding() {
+        long id = cluster.submit(defineCampaign("example", 2).setExperimentDelayMs(100));
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getStatus(0).getFindingsCount() > 0, TIMEOUT_MS);
+        return cancelCampaign(id);
+    }
+
+    private CampaignStatus cancelCampaign(long id) {
+        return cluster.call(coordinator -> coordinator.cancelCampaign(
+                CancelRequest.newBuilder().setCampaignId(id).build()));
+    }
+
+    private CampaignDefinition.Builder defineCampaign(String name, int maxFaults) {
+        return cluster.defineCampaign(name, Meshes.EXAMPLE, maxFaults, SearchOptions.Mode.WHOLE_RUN);
+    }
+
+    /** The campaigns of an odd seed are cancelled. */
+    private static SimulatedCluster runScenario(long seed) {
+        RandomScenario scenario = new RandomScenario(seed);
+        scenario.cancelsCampaigns = seed % 2 == 1;
+        scenario.run();
+        return scenario.cluster;
+    }
+
+    private static void convertToFormat3(LogEntry.Builder entry) {
+        entry.setFormatVersion(3).getCommandsBuilderList().forEach(Command.Builder::clearEndPart);
+    }
+
+    private static CampaignStateMachine replayLog(SimulatedCluster original, Consumer<LogEntry.Builder> editEntry) {
+        CampaignStateMachine state = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        for (CommittedEntry committed : original.consensus.committed) {
+            LogEntry.Builder entry = SolverCodec.parseMessage(LogEntry.parser(), committed.data()).toBuilder();
+            editEntry.accept(entry.setSearchVersion(~entry.getSearchVersion()));
+            if (entry.hasChunk()
+                    && entry.getChunk().getIndex() == entry.getChunk().getCount() - 1) {
+                // The last value of a field wins, so this suffix changes the entry that the chunks form.
+                ByteString suffix = LogEntry.newBuilder()
+                        .setSearchVersion(entry.getSearchVersion())
+                        .setFormatVersion(entry.getFormatVersion())
+                        .build()
+                        .toByteString();
+                entry.getChunkBuilder().setData(entry.getChunk().getData().concat(suffix));
+            }
+            state.applyEntry(state.getAppliedIndex() + 1, committed.term(), entry.build());
+        }
+        return state;
+    }
+
+    private static CampaignStateMachine copyThroughSnapshot(CampaignStateMachine state) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (LogStateMachine.Snapshot snapshot = state.takeSnapshot()) {
+            snapshot.writeTo(bytes);
+        }
+        CampaignStateMachine copy = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        copy.restoreSnapshot(new ByteArrayInputStream(bytes.toByteArray()));
+        return copy;
+    }
+
+    private static List<Object> describeCampaigns(CampaignStateMachine state) {
+        List<Object> parts = new ArrayList<>();
+        for (Campaign campaign : state.getCampaigns()) {
+            CampaignStatus.Builder status = campaign.getStatus(0);
+            // Copies that arrive after the end record are counted only by their own search version.
+            status.getSummaryBuilder().clearDuplicateResultCount();
+            parts.add(status.build());
+            Campaign.EXPORT_SECTIONS.forEach(section -> parts.add(PromiseChecker.readSection(campaign, section)));
+        }
+        return parts;
+    }
+
+    private static List<Object> describeAnswer(Campaign campaign) {
+        CampaignStatus status = campaign.getStatus(0).build();
+        return List.of(
+                status.getSummary().getVerdict(),
+                status.getSummary().getCompleteUpTo(),
+                status.getSummary().getExperimentCount(),
+                CampaignClient.decodeFindings(status).stream()
+                        .map(Finding::id)
+                        .sorted()
+                        .toList());
+    }
+}
