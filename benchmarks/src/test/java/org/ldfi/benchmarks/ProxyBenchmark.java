@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.ldfi.model.FaultSet;
 import org.ldfi.targets.http.proxy.CallNaming;
+import org.ldfi.targets.http.proxy.TrafficProfile;
 import org.ldfi.targets.http.proxy.Protocol;
 import org.ldfi.targets.http.proxy.ProxyServer;
 import org.ldfi.targets.http.proxy.Run;
@@ -57,10 +58,12 @@ public final class ProxyBenchmark {
     }
 
     private static final class FixedNaming implements CallNaming {
+private final TrafficProfile traffic = new TrafficProfile();
+
         @Override
-        public boolean isOrdered(String callName) {
-            return true;
-        }
+        public TrafficProfile getTraffic() {
+return traffic;
+}
 
         @Override
         public boolean isEntry() {

@@ -74,12 +74,12 @@ public final class InjectionPoints {
         switch (kind) {
             case CRASH, HANG -> visitor.accept(rpc.instance());
             case DROP_REQUEST -> {
-                if (!isWebSocketMessage(attempt.node(), rpc, false)) {
+                if (!isOneWayMessage(attempt.node(), rpc, false)) {
                     visitor.accept(path);
                 }
             }
             case DROP_RESPONSE, RESET -> {
-                if (!isWebSocketMessage(attempt.node(), rpc, true)) {
+                if (!isOneWayMessage(attempt.node(), rpc, true)) {
                     visitor.accept(path);
                 }
             }
@@ -104,7 +104,7 @@ public final class InjectionPoints {
                 }
             }
             case CRASH_DURING -> {
-                if (!isWebSocketMessage(attempt.node(), rpc, true)
+                if (!isOneWayMessage(attempt.node(), rpc, true)
                         && attempt.node().getChildren().stream().anyMatch(handler -> !isTruncated(handler))) {
                     visitor.accept(path);
                 }
@@ -143,8 +143,14 @@ public final class InjectionPoints {
     }
 
     /** A message offers the faults of a request if it is from the caller, and otherwise those of a response. */
-    private static boolean isWebSocketMessage(TraceNode attempt, SpanKind.Rpc rpc, boolean isFromCaller) {
-        return attempt.getName().startsWith(formatWebSocketName(rpc.instance(), isFromCaller));
+    private static boolean isOneWayMessage(TraceNode attempt, SpanKind.Rpc rpc, boolean isFromCaller) {
+        return attempt.getName().startsWith(formatWebSocketName(rpc.instance(), isFromCaller))
+                || (!isFromCaller && attempt.getName().startsWith(formatDeliveryName(rpc.instance()) + "@"));
+    }
+
+    /** Returns the name of what the plain TCP service {@code instance} sends in a run without a command of that run. */
+    public static String formatDeliveryName(String instance) {
+        return formatByteStreamName(instance) + ".receive";
     }
 
     /** Returns the start of the names of the calls to {@code instance}, whose protocol is plain TCP. */
@@ -155,8 +161,8 @@ public final class InjectionPoints {
     /** A byte stream has no statuses and no response headers. */
     private static boolean isByteStream(TraceNode attempt, SpanKind.Rpc rpc) {
         return attempt.getName().startsWith(formatByteStreamName(rpc.instance()))
-                || isWebSocketMessage(attempt, rpc, true)
-                || isWebSocketMessage(attempt, rpc, false);
+                || isOneWayMessage(attempt, rpc, true)
+                || isOneWayMessage(attempt, rpc, false);
     }
 
     /**

@@ -2,23 +2,26 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.ldfi.targets.http.proxy.IdleCommand;
 import org.ldfi.targets.http.proxy.LateCall;
 
-/** Finds the plain TCP commands that a system without requests keeps sending, such as polls. Thread-safe. */
+/** Finds the messages without a trace id that a system without requests keeps sending, such as polls. Thread-safe. */
 final class BackgroundCommands {
-    /** A command that arrives in two of these intervals is periodic, and no part of the start. */
+    /** A poll of every second comes in each such interval. */
     private static final Duration INTERVAL = Duration.ofMillis(1100);
 
-    /** A poll that came after some delay comes again within a few such delays. */
-    private static final int DELAY_FACTOR = 3;
+    /** Longer than the usual periods of health checks, 5 s and 10 s. */
+    private static final Duration MIN_WATCH_TIME = Duration.ofSeconds(11);
 
     private final CallNames names;
     private final AtomicBoolean hasWatched = new AtomicBoolean();
+    /** Whether a watch has lasted its whole time, and so has shown all that another would. */
+    private volatile boolean hasCompleteWatch;
 
     BackgroundCommands(CallNames names) {
         this.names = names;
@@ -27,26 +30,35 @@ final class BackgroundCommands {
     /** Finds the frequent polls of {@code copy}, which has served no request, unless an earlier call has. */
     void watchFirstCopy(SystemCopy copy) throws InterruptedException {
         if (!hasWatched.getAndSet(true)) {
-            Thread.sleep(INTERVAL.toMillis());
-            Set<String> texts = copy.getRegistry().pollIdleCommands().stream()
-                    .map(IdleCommand::text)
-                    .collect(Collectors.toSet());
-            Thread.sleep(texts.isEmpty() ? 0 : INTERVAL.toMillis());
-            markCommands(copy, command -> texts.contains(command.text()));
+            watchCopy(copy, INTERVAL, "");
         }
     }
 
-    /** Restarts {@code copy}, and watches for at most {@code window} whether it sends the late {@code command} without any request. */
+    /** Restarts {@code copy}, and watches whether it repeats the late {@code command}, once in each {@code window}, without any request. */
     void watchIdleCopy(SystemCopy copy, LateCall command, Duration window) throws IOException, InterruptedException {
-        copy.restartSystem();
-        // Discards the commands from before the restart. Those of the start itself are never reported as idle.
-        copy.getRegistry().pollIdleCommands();
-        Thread.sleep(INTERVAL.toMillis()
-                + Math.min(window.toMillis(), DELAY_FACTOR * command.delay().toMillis()));
-        markCommands(copy, idle -> idle.callName().equals(command.callName()));
+        if (!hasCompleteWatch) {
+            copy.restartSystem();
+            if (!watchCopy(copy, Collections.max(List.of(window, MIN_WATCH_TIME)), command.callName())) {
+                hasCompleteWatch = true;
+            }
+        }
     }
 
-    private void markCommands(SystemCopy copy, Predicate<IdleCommand> isPeriodic) {
-        copy.getRegistry().pollIdleCommands().stream().filter(isPeriodic).forEach(names::markBackground);
+    /** Learns the polls whose period is at most {@code maxPeriod}. Returns true as soon as one is named {@code callName}. */
+    private boolean watchCopy(SystemCopy copy, Duration maxPeriod, String callName) throws InterruptedException {
+        // Discards the commands from before the latest start. Those of the start itself are never reported as idle.
+        copy.getRegistry().pollIdleCommands();
+        List<IdleCommand> commands = new ArrayList<>();
+        Set<String> learnedNames = Set.of();
+        for (long elapsedMs = 0;
+                elapsedMs < (commands.isEmpty() ? 1 : 2) * maxPeriod.toMillis() && !learnedNames.contains(callName);
+                elapsedMs += INTERVAL.toMillis()) {
+            Thread.sleep(INTERVAL.toMillis());
+            commands.addAll(copy.getRegistry().pollIdleCommands());
+            // Within one interval, a time in seconds may look constant.
+            learnedNames = elapsedMs == 0 ? Set.of() : names.traffic.learnBackground(commands);
+            learnedNames.forEach(names::markBackground);
+        }
+        return learnedNames.contains(callName);
     }
 }

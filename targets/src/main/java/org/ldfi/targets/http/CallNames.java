@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultKind;
-import org.ldfi.targets.http.proxy.IdleCommand;
 import org.ldfi.targets.http.proxy.Message;
+import org.ldfi.targets.http.proxy.TrafficProfile;
 
 /**
  * What runs have shown about the names of calls. A fault is addressed by a name, so one call must have the same name in
@@ -38,6 +38,8 @@ final class CallNames {
     private static final int MIN_OVERLAP_COUNT = 3;
     private static final double MIN_OVERLAP_SHARE = 0.25;
 
+    final TrafficProfile traffic = new TrafficProfile();
+
     /** The plain TCP services whose commands the proxy cannot delimit. */
     final Set<String> servicesWithUnknownProtocol = ConcurrentHashMap.newKeySet();
 
@@ -53,10 +55,7 @@ final class CallNames {
 
     private final Set<String> namesByBody = ConcurrentHashMap.newKeySet();
     private final Set<String> namesByInstance = ConcurrentHashMap.newKeySet();
-    private final Map<String, IntSummaryStatistics> overlapsByCommand = new HashMap<>();
-    private final Set<String> unorderedCommands = ConcurrentHashMap.newKeySet();
-    private final Set<String> backgroundCommandTexts = ConcurrentHashMap.newKeySet();
-    private final Set<String> publishedRepeatedNames = new HashSet<>();
+    private final Set<String> backgroundCommands = new ConcurrentSkipListSet<>();
     private final Set<String> publishedNames = new HashSet<>();
     /** For each attempt that once was the last of its call: in which runs since then another attempt overlapped it. */
     private final Map<String, IntSummaryStatistics> overlapsByPath = new HashMap<>();
@@ -75,23 +74,6 @@ final class CallNames {
 
     boolean isNamedByInstance(String name) {
         return namesByInstance.contains(name);
-    }
-
-    boolean isOrdered(String commandName) {
-        return !unorderedCommands.contains(commandName);
-    }
-
-    /**
-     * Records whether the plain TCP commands named {@code commandName} overlapped in a run, and stops their numbering if
-     * they race. After the first request, a rare overlap may be the late work of another run.
-     */
-    synchronized void recordOverlap(String commandName, boolean hasOverlap, boolean isFirstRequest) {
-        IntSummaryStatistics overlaps =
-                overlapsByCommand.computeIfAbsent(commandName, name -> new IntSummaryStatistics());
-        overlaps.accept(hasOverlap ? 1 : 0);
-        if (hasOverlap && (isFirstRequest || isFrequent(overlaps)) && unorderedCommands.add(commandName)) {
-            recordChange(publishedRepeatedNames.contains(commandName) ? commandName : null);
-        }
     }
 
     void recordBypassedInstance(String instance) {
@@ -120,24 +102,15 @@ final class CallNames {
                 .toList();
     }
 
-    boolean isBackgroundCommand(String text) {
-        return backgroundCommandTexts.contains(text);
-    }
-
-    /** Returns the names of the background commands, apart from those of an unknown protocol, which still get faults. */
+    /** Returns the names of the commands of which a system without requests repeats some. */
     List<String> listBackgroundCommands() {
-        return backgroundCommandTexts.stream()
-                .filter(text -> text.contains(" "))
-                .map(text -> text.substring(0, text.indexOf(' ')))
-                .distinct()
-                .toList();
+        return List.copyOf(backgroundCommands);
     }
 
-    /** Excludes from runs a plain TCP command that a system without requests keeps sending, such as a poll. */
-    synchronized void markBackground(IdleCommand command) {
-        if (backgroundCommandTexts.add(command.text())) {
-            recordChange(publishedNames.contains(command.callName()) ? command.callName() : null);
-        }
+    /** Records that some commands named {@code callName} have proved to be background traffic, which renumbers the others. */
+    synchronized void markBackground(String callName) {
+        backgroundCommands.add(callName);
+        recordChange(publishedNames.contains(callName) ? callName : null);
     }
 
     String applyMasks(String name) {
@@ -160,10 +133,6 @@ final class CallNames {
                 .filter(call -> call.responseMessageCount() == Message.MAX_COUNTED_MESSAGES)
                 .forEach(call -> longStreamNames.add(call.callName()));
         observation.streamCalls().forEach(call -> publishedNames.add(call.callName()));
-        observation
-                .streamCalls()
-                .filter(call -> !call.path().endsWith("@1"))
-                .forEach(call -> publishedRepeatedNames.add(call.callName()));
     }
 
     /** Returns a published name that is no longer given, if there is one, and then forgets the published names. */
@@ -172,7 +141,6 @@ final class CallNames {
         if (name != null) {
             changedName = null;
             publishedNames.clear();
-            publishedRepeatedNames.clear();
         }
         return name;
     }

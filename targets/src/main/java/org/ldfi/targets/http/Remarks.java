@@ -76,13 +76,20 @@ final class Remarks {
         return remarks;
     }
 
-    /** Returns a remark for each name of plain TCP commands of which some got no fault, and for each ignored call. */
+    /** Returns a remark for each kind of message that got no fault: background traffic, ignored calls and coverage gaps. */
     static List<Remark> listCommandRemarks(TestBed bed) {
         Stream<String> background = bed.names.listBackgroundCommands().stream()
                 .map(name -> "the " + name + " commands that also arrive without any request got no faults");
-        return Stream.of(background, bed.names.describeUntestedCalls().stream())
+        return Stream.of(background, listGaps(bed).stream(), bed.names.describeUntestedCalls().stream())
                 .flatMap(Function.identity())
                 .map(Remarks::createRemark)
+                .toList();
+    }
+
+    /** Returns a notice for each kind of message that has been seen and cannot be tested. Each prevents a pass. */
+    static List<String> listGaps(TestBed bed) {
+        return bed.names.traffic.listGaps().stream()
+                .map(gap -> RunNotes.GAP_PREFIX + gap)
                 .toList();
     }
 

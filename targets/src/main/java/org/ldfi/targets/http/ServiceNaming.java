@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.ServicesFile.ProxyRules;
 import org.ldfi.targets.http.proxy.CallNaming;
+import org.ldfi.targets.http.proxy.TrafficProfile;
 
 /** Names the calls to one instance, by the rules of the services file and by what {@link CallNames} has learned. */
 final class ServiceNaming implements CallNaming {
@@ -52,7 +53,7 @@ final class ServiceNaming implements CallNaming {
 
     @Override
     public boolean isIgnored(String target) {
-        return names.isBackgroundCommand(target) || findGlob(ignoredPaths, target) != null;
+        return findGlob(ignoredPaths, target) != null;
     }
 
     @Override
@@ -114,8 +115,8 @@ final class ServiceNaming implements CallNaming {
     }
 
     @Override
-    public boolean isOrdered(String callName) {
-        return names.isOrdered(callName);
+    public TrafficProfile getTraffic() {
+        return names.traffic;
     }
 
     private String formatBaseName(String method, String target) {

@@ -14,16 +14,6 @@ class CallNamesTest {
     private final CallNames names = new CallNames();
 
     @Test
-    void oneOverlapStopsTheNumberingOfCommandsOnlyInAFirstRequest() {
-        CallNames commandNames = new CallNames();
-        commandNames.recordOverlap("db.0.tcp.insert", true, false);
-        assertThat(commandNames.isOrdered("db.0.tcp.insert")).isTrue();
-
-        commandNames.recordOverlap("db.0.tcp.insert", true, true);
-        assertThat(commandNames.isOrdered("db.0.tcp.insert")).isFalse();
-    }
-
-    @Test
     void twoRunsGiveEveryLaterValueOfAGeneratedPartOneName() {
         Random random = new Random(1);
         Supplier<String> generator =

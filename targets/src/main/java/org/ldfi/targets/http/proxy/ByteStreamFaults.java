@@ -5,27 +5,50 @@ import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
+import org.ldfi.targets.http.proxy.CommandFramer.Dialect;
+import org.ldfi.targets.http.proxy.CommandNames.Command;
 
 /**
- * Makes the commands on one connection to a plain TCP service attempts. In a known protocol, they depend on the caller's
- * bytes alone. In an unknown one, a command is taken to begin with the caller's first bytes after a reply.
+ * Makes attempts of the commands on one connection to a plain TCP service, and of what the instance delivers without a command of
+ * the run. In a known protocol, commands depend on the caller's bytes alone. In another, each turn of the caller is one.
  */
 final class ByteStreamFaults extends ConnectionFaults {
+    private static final Set<String> TRANSACTION_ENDS = Set.of("commit", "end", "rollback", "exec");
+    /** The Redis commands that consume what they return, so that two equal replies are two deliveries. */
+    private static final Pattern CONSUMING_COMMAND = Pattern.compile("pop|move|xread");
+
     private final CommandFramer framer = new CommandFramer();
     private final CommandNames commandNames = new CommandNames();
     /** The attempts that await a reply, in their order. The next bytes of the instance count as the reply to all. */
     private final List<Attempt> awaitingAttempts = new ArrayList<>();
-    /** The run in which the latest command began. A command without a reply does not reach into the next run. */
-    private @Nullable Run commandRun;
-    /** The name of the latest command, if it belongs to a run and awaits its reply. */
-    private @Nullable String pendingCallName;
 
-    private boolean awaitsReply;
+    private final String deliveryName;
+    private @Nullable PushFramer pushFramer;
+    /** The run of the latest attempt. */
+    private @Nullable Run attemptRun;
+    /** The latest command, if it awaits its reply. */
+    private @Nullable Command awaitingCommand;
+
+    /** Whether the idle system repeats the latest command. */
+    private boolean isPoll;
+
+    /** Whether the user has excluded the latest command, and so its reply. */
+    private boolean isExcluded;
+
+    private boolean hasCommand;
+    private boolean hasAttemptInTransaction;
+
+    /** The latest reply to a poll. {@code run} is the run whose id it holds, or null. */
+    record Reply(MessageContent content, @Nullable Run run) {}
 
     ByteStreamFaults(InstanceProxy instance, Channel caller) {
-        super(instance, caller, instance.registry.getExclusiveRun() == null);
+        super(instance, caller);
+        instance.standingConnections.addConnection(caller, instance.registry.getExclusiveRun() == null);
+        deliveryName = InjectionPoints.formatDeliveryName(instance.route.instance());
         if (instance.route.naming().hasUnknownProtocol()) {
             framer.markUnknown();
         }
@@ -33,16 +56,19 @@ final class ByteStreamFaults extends ConnectionFaults {
 
     @Override
     int readBytes(ByteBuf bytes, boolean isFromCaller, @Nullable Run run) {
+        if (!Objects.equals(run, attemptRun)) {
+            awaitingAttempts.clear();
+            attemptRun = null;
+            hasAttemptInTransaction = false;
+        }
         return isFromCaller ? readCommands(bytes, run) : readReply(bytes, run);
     }
 
     private int readCommands(ByteBuf bytes, @Nullable Run run) {
         int startIndex = 0;
-        while (framer.getDialect() != CommandFramer.Dialect.UNKNOWN && framer.readMessage(bytes)) {
-            CommandFramer.Dialect dialect = framer.getDialect();
-            String sample = framer.takeSample();
-            String command = commandNames.readCommand(dialect, sample);
-            if (command != null && !beginCommand(run, command, sample)) {
+        while (framer.getDialect() != Dialect.UNKNOWN && framer.readMessage(bytes)) {
+            Command command = commandNames.readCommand(framer.getDialect(), framer.takeSample());
+            if (command != null && !beginCommand(run, command)) {
                 return startIndex;
             }
             if (isSilenced()) {
@@ -50,10 +76,44 @@ final class ByteStreamFaults extends ConnectionFaults {
             }
             startIndex = bytes.readerIndex();
         }
-        boolean beginsUnknownCommand = framer.getDialect() == CommandFramer.Dialect.UNKNOWN
-                && startIndex < bytes.writerIndex()
-                && !(awaitsReply && Objects.equals(run, commandRun));
-        return beginsUnknownCommand && !beginCommand(run, CommandNames.UNKNOWN, "") ? startIndex : bytes.writerIndex();
+        boolean hasUnknownBytes = framer.getDialect() == Dialect.UNKNOWN && startIndex < bytes.writerIndex();
+        return hasUnknownBytes
+                        && !beginCommand(
+                                run, new Command(CommandNames.UNKNOWN, MessageContent.readSample(bytes, startIndex)))
+                ? startIndex
+                : bytes.writerIndex();
+    }
+
+    /** Returns whether the command arrives. */
+    private boolean beginCommand(@Nullable Run run, Command command) {
+        if (isOpaque() && !awaitingAttempts.isEmpty()) {
+            // The caller's turn goes on.
+            return true;
+        }
+        String baseName = InjectionPoints.formatByteStreamName(instance.route.instance());
+        MessageContent content = command.name().equals(CommandNames.UNKNOWN)
+                ? MessageContent.ofOpaqueBytes(baseName, command.sample())
+                : MessageContent.ofValues(baseName + "." + command.name(), command.sample());
+        // The COMMIT of a request has the same bytes as that of a poll.
+        boolean endsTransaction = TRANSACTION_ENDS.contains(command.name());
+        Attempt attempt = beginAttempt(
+                run, content, (endsTransaction && hasAttemptInTransaction) || containsRunId(command.sample(), run));
+        hasAttemptInTransaction = !endsTransaction
+                && (attempt != null
+                        || (hasAttemptInTransaction && !command.name().equals("begin")));
+        hasCommand = true;
+        isPoll = instance.route.naming().getTraffic().isBackground(content);
+        isExcluded = instance.route.naming().isIgnored(content.text());
+        awaitingCommand = command;
+        awaitReply(attempt);
+        return applyInjection(attempt, true);
+    }
+
+    private void awaitReply(@Nullable Attempt attempt) {
+        if (attempt != null) {
+            attemptRun = attempt.run;
+            awaitingAttempts.add(attempt);
+        }
     }
 
     private int readReply(ByteBuf bytes, @Nullable Run run) {
@@ -63,53 +123,69 @@ final class ByteStreamFaults extends ConnectionFaults {
             // that first, so that later commands of this service are decided before they arrive.
             instance.route.naming().recordUnknownProtocol();
             framer.markUnknown();
-            beginCommand(run, CommandNames.UNKNOWN, "");
+            beginCommand(run, new Command(CommandNames.UNKNOWN, framer.takeSample()));
         }
-        endCommand();
+        String sample = MessageContent.readSample(bytes, 0);
+        commandNames.readReply(sample);
+        if (awaitingAttempts.isEmpty() && !(isExcluded && awaitingCommand != null)) {
+            awaitReply(beginDelivery(run, sample));
+        }
+        awaitingCommand = null;
         boolean arrives = awaitingAttempts.stream().allMatch(attempt -> applyInjection(attempt, false));
         awaitingAttempts.clear();
-        return arrives ? bytes.writerIndex() : 0;
+        return arrives ? readPushes(bytes, run) : 0;
     }
 
-    /** Returns whether the command arrives. */
-    private boolean beginCommand(@Nullable Run run, String command, String sample) {
-        endCommand();
-        if (!Objects.equals(run, commandRun)) {
-            awaitingAttempts.clear();
+    /** Returns the attempt of bytes that answer no attempt of {@code run}, as those for a consumer that was waiting; or null. */
+    private @Nullable Attempt beginDelivery(@Nullable Run run, String sample) {
+        Command command = awaitingCommand;
+        boolean hasRunId = containsRunId(sample, run);
+        if (command == null ? isOpaque() : command.name().equals(CommandNames.UNKNOWN)) {
+            boolean isHandshake = framer.getDialect() == Dialect.TLS && !hasCommand;
+            // Further bytes after a reply may be the rest of it.
+            return isHandshake || (command == null && attemptRun != null)
+                    ? null
+                    : beginAttempt(run, MessageContent.ofOpaqueBytes(deliveryName, sample), hasRunId);
         }
-        commandRun = run;
-        awaitsReply = true;
-        String callName = InjectionPoints.formatByteStreamName(instance.route.instance());
-        Attempt attempt = command.equals(CommandNames.UNKNOWN)
-                ? beginAttempt(run, callName, null)
-                : beginAttempt(run, callName + "." + command, sample);
-        if (attempt != null) {
-            awaitingAttempts.add(attempt);
+        if (command == null) {
+            return null;
         }
-        boolean arrives = applyInjection(attempt, true);
-        if (isSilenced()) {
-            endCommand();
+        String poll = command.name() + " " + MessageContent.extractWords(command.sample());
+        MessageContent content = MessageContent.ofStructure(deliveryName, poll + " " + sample);
+        // A poll that keeps reporting the state that a request has left delivers it once.
+        Reply previous = instance.repliesByPoll.get(poll);
+        if (previous != null
+                && previous.content().equals(content)
+                && (!hasRunId || Objects.equals(run, previous.run()))) {
+            return null;
         }
-        return arrives;
+        Attempt attempt = beginAttempt(run, content, hasRunId);
+        boolean arrives = attempt == null || attempt.injection.equals(Injection.NONE);
+        if (isPoll && arrives && !CONSUMING_COMMAND.matcher(command.name()).find()) {
+            instance.repliesByPoll.put(poll, new Reply(content, hasRunId ? run : null));
+        }
+        return attempt;
     }
 
-    @Override
-    void recordPending(Run run, String callName) {
-        pendingCallName = callName;
-        run.addPendingCommands(callName, 1);
-    }
-
-    private void endCommand() {
-        if (commandRun != null && pendingCallName != null) {
-            commandRun.addPendingCommands(pendingCallName, -1);
+    private int readPushes(ByteBuf bytes, @Nullable Run run) {
+        Dialect dialect = framer.getDialect();
+        if (pushFramer == null && (dialect == Dialect.REDIS || dialect == Dialect.POSTGRES)) {
+            pushFramer = new PushFramer(dialect == Dialect.POSTGRES);
         }
-        pendingCallName = null;
-        awaitsReply = false;
+        for (int startIndex = 0;
+                pushFramer != null && pushFramer.readMessage(bytes);
+                startIndex = bytes.readerIndex()) {
+            String push = pushFramer.takePush();
+            if (push != null && !applyInjection(beginMessage(run, deliveryName, push), false)) {
+                return startIndex;
+            }
+        }
+        return bytes.writerIndex();
     }
 
-    @Override
-    public void handleCallerEnd() {
-        endCommand();
-        super.handleCallerEnd();
+    private boolean isOpaque() {
+        return framer.getDialect() == Dialect.UNKNOWN
+                || framer.getDialect() == Dialect.TLS
+                || framer.getDialect() == Dialect.UNDECIDED;
     }
 }

@@ -9,7 +9,7 @@ public interface CallNaming {
 
     /**
      * Returns whether a call to {@code target} may arrive without a run's context, as a health check does. For a plain TCP
-     * service, {@code target} is the {@linkplain IdleCommand#text text} of a command.
+     * service, {@code target} is the {@linkplain MessageContent#text text} of a command.
      */
     boolean isIgnored(String target);
 
@@ -28,8 +28,8 @@ public interface CallNaming {
      */
     String formatCallName(String method, String target, byte[] body);
 
-    /** Returns whether the plain TCP commands named {@code callName} come in one order, so that each can have a number. */
-    boolean isOrdered(String callName);
+    /** Returns what all proxies of the system have learned about its messages. */
+    TrafficProfile getTraffic();
 
     /**
      * Records that a call arrived during a run and got no fault, because it {@linkplain #isIgnored is ignored}.

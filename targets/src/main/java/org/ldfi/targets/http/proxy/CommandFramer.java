@@ -1,6 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
@@ -17,9 +18,11 @@ final class CommandFramer extends MessageFramer {
     private static final int MAX_LINE_BYTES = 64 << 10;
 
     private static final int CRLF_BYTES = 2;
-    private static final int MYSQL_GREETING_BYTES = 6;
     private static final int MYSQL_HEADER_BYTES = 4;
-    private static final int MYSQL_COMPRESS_FLAG = 0x20;
+    /** CLIENT_COMPRESS and CLIENT_ZSTD_COMPRESSION_ALGORITHM. */
+    private static final int MYSQL_COMPRESSION_FLAGS = 0x20 | 1 << 26;
+
+    private static final int MYSQL_MAX_PACKET_BYTES = 0xff_ffff;
     private static final int MYSQL_TLS_FLAG = 0x0800;
 
     private static final Pattern RESP_ARRAY = compile("\\*([0-9]{1,9})\r\n");
@@ -37,6 +40,7 @@ final class CommandFramer extends MessageFramer {
     private static final Pattern POSTGRES_START = compile("\0\0..(?:\0\3\0.|\4\\xd2\\x16[./0])");
 
     private static final Pattern POSTGRES_HEADER = compile("[A-Za-z]....");
+    private static final Pattern TLS_HEADER = compile("[\\x14-\\x17]\3[\1-\4]..");
     /** The server's first packet, of protocol version 10. */
     private static final Pattern MYSQL_GREETING = compile("..\0\0\n[0-9]");
 
@@ -49,10 +53,13 @@ final class CommandFramer extends MessageFramer {
     /** The protocol of a connection. */
     enum Dialect {
         UNDECIDED,
-        /** Redis, memcached or MongoDB, whose commands are named by a word and not by an SQL keyword. */
+        REDIS,
+        /** memcached, MongoDB, or the inline commands of Redis. */
         NOSQL,
         POSTGRES,
         MYSQL,
+        /** Each message is an encrypted record. */
+        TLS,
         UNKNOWN
     }
 
@@ -72,8 +79,8 @@ final class CommandFramer extends MessageFramer {
     /** Reads bytes that the instance has sent. Those before the caller's first are its greeting. */
     void readGreeting(ByteBuf bytes) {
         if (dialect == Dialect.UNDECIDED && header.isEmpty()) {
-            appendBytes(greeting, bytes, MYSQL_GREETING_BYTES);
-            dialect = MYSQL_GREETING.matcher(greeting).matches() ? Dialect.MYSQL : dialect;
+            MessageContent.appendBytes(greeting, bytes);
+            dialect = MYSQL_GREETING.matcher(greeting).lookingAt() ? Dialect.MYSQL : dialect;
         }
     }
 
@@ -81,9 +88,14 @@ final class CommandFramer extends MessageFramer {
     String takeSample() {
         String text = sample.toString();
         sample.setLength(0);
-        if (dialect == Dialect.MYSQL && !hasMessage && text.length() > MYSQL_HEADER_BYTES + 1) {
-            int flags = text.charAt(MYSQL_HEADER_BYTES) | text.charAt(MYSQL_HEADER_BYTES + 1) << 8;
-            dialect = (flags & (MYSQL_COMPRESS_FLAG | MYSQL_TLS_FLAG)) == 0 ? dialect : Dialect.UNKNOWN;
+        if (dialect == Dialect.MYSQL && !hasMessage && text.length() >= MYSQL_HEADER_BYTES + Integer.BYTES) {
+            int flags = Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.ISO_8859_1))
+                    .getIntLE(MYSQL_HEADER_BYTES);
+            if ((flags & MYSQL_TLS_FLAG) != 0) {
+                dialect = Dialect.TLS;
+            } else if ((flags & MYSQL_COMPRESSION_FLAGS) != 0) {
+                dialect = Dialect.UNKNOWN;
+            }
         }
         hasMessage = true;
         return text;
@@ -91,19 +103,20 @@ final class CommandFramer extends MessageFramer {
 
     @Override
     long measurePayload() {
-        if (sample.length() < CommandNames.SAMPLE_LENGTH) {
+        if (sample.length() < MessageContent.SAMPLE_LENGTH) {
             sample.append(header.charAt(header.length() - 1));
         }
         return switch (dialect) {
             case UNKNOWN -> Long.MAX_VALUE;
             case MYSQL ->
                 header.length() < MYSQL_HEADER_BYTES ? INCOMPLETE : readInteger(0, 3, ByteOrder.LITTLE_ENDIAN);
-            case POSTGRES -> measureHeader(POSTGRES_START, POSTGRES_HEADER);
-            case NOSQL ->
+            case POSTGRES -> measureHeader(POSTGRES_START, POSTGRES_HEADER, TLS_HEADER);
+            case TLS -> measureHeader(TLS_HEADER);
+            case REDIS, NOSQL ->
                 remainingArgumentCount > 0
                         ? measureHeader(RESP_STRING)
                         : measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER);
-            case UNDECIDED -> measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER, POSTGRES_START);
+            case UNDECIDED -> measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER, POSTGRES_START, TLS_HEADER);
         };
     }
 
@@ -135,7 +148,11 @@ final class CommandFramer extends MessageFramer {
             int offset = pattern.equals(POSTGRES_START) ? 0 : 1;
             return offset + readInteger(offset, 4, ByteOrder.BIG_ENDIAN) - header.length();
         }
-        dialect = Dialect.NOSQL;
+        if (pattern.equals(TLS_HEADER)) {
+            dialect = Dialect.TLS;
+            return readInteger(3, 2, ByteOrder.BIG_ENDIAN);
+        }
+        dialect = pattern.equals(RESP_ARRAY) || pattern.equals(RESP_STRING) ? Dialect.REDIS : Dialect.NOSQL;
         if (pattern.equals(RESP_ARRAY)) {
             remainingArgumentCount = Long.parseLong(match.group(1));
             return 0;
@@ -151,17 +168,15 @@ final class CommandFramer extends MessageFramer {
 
     @Override
     void readPayload(ByteBuf part) {
-        appendBytes(sample, part, CommandNames.SAMPLE_LENGTH);
+        MessageContent.appendBytes(sample, part);
     }
 
     @Override
     boolean endFrame() {
-        return remainingArgumentCount == 0;
-    }
-
-    private static void appendBytes(StringBuilder text, ByteBuf bytes, int maxLength) {
-        int byteCount = Math.min(bytes.readableBytes(), maxLength - text.length());
-        text.append(bytes.toString(bytes.readerIndex(), byteCount, StandardCharsets.ISO_8859_1));
+        // A MySQL message goes on after a packet of the largest size.
+        return dialect == Dialect.MYSQL
+                ? readInteger(0, 3, ByteOrder.LITTLE_ENDIAN) < MYSQL_MAX_PACKET_BYTES
+                : remainingArgumentCount == 0;
     }
 
     private static Pattern compile(String expression) {

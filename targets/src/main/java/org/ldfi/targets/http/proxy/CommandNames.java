@@ -3,30 +3,25 @@ package org.ldfi.targets.http.proxy;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the name of a command from the start of a whole message, on one connection to Redis, memcached, MongoDB, PostgreSQL or MySQL.
- * Handshakes and heartbeats have no name: they depend on connection pools and timers, and not on the request.
+ * Turns the messages of one connection to a plain TCP service into commands. Every message that awaits a reply is one, apart
+ * from those that open, test or close the connection: they depend on pools and timers, and not on the request.
  */
 final class CommandNames {
-    /** The name of every command of an unknown or encrypted protocol. */
+    /** The name of every command that has no other. */
     static final String UNKNOWN = "";
 
-    /** How many bytes of a command the methods need. */
-    static final int SAMPLE_LENGTH = 512;
-
-    private static final int MAX_STATEMENT_COUNT = 10_000;
+    private static final int MAX_STATEMENT_COUNT = 1000;
+    /** The commands that test or close a connection. */
+    private static final Set<String> POOL_COMMANDS =
+            Set.of("ping", "hello", "ismaster", "version", "quit", "endsessions");
+    /** The commands that belong to the handshake if no other command precedes them. */
     private static final Set<String> SESSION_COMMANDS = Set.of(
-            "ping",
-            "hello",
-            "ismaster",
             "auth",
             "select",
             "client",
@@ -35,104 +30,180 @@ final class CommandNames {
             "cluster",
             "readonly",
             "buildinfo",
-            "quit",
-            "version",
             "stats",
             "saslstart",
-            "saslcontinue",
-            "endsessions");
-    private static final Set<String> SESSION_STATEMENTS = Set.of("set", "show", "discard", "deallocate", "use");
+            "saslcontinue");
 
     /** A RESP array; a line of memcached's text protocol; an OP_MSG or an OP_QUERY up to its document's first key. */
-    private static final Pattern COMMAND = compile("(?:\\*[0-9]+\r\n\\$[0-9]+\r\n"
-            + "|.{12}\\xdd\\x07\0\0.{10}"
-            + "|.{12}\\xd4\\x07\0\0.{4}[^\0]*\0.{13}"
-            + "|(?=[a-z_]+\\s))([a-z_]+)");
+    private static final Pattern COMMAND = Pattern.compile(
+            "(?:\\*[0-9]+\r\n\\$[0-9]+\r\n"
+                    + "|.{12}\\xdd\\x07\0\0.{10}"
+                    + "|.{12}\\xd4\\x07\0\0.{4}[^\0]*\0.{13}"
+                    + "|(?=[a-z_]+\\s))([a-z_]+)",
+            Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
-    /** The first keyword of an SQL statement, after any comments. */
-    private static final String KEYWORD = "(?:[\\s(]|/\\*.*?\\*/|--[^\n]*\n)*+([a-z]*)";
+    /** The type and length of a PostgreSQL message, or the length, sequence number and code of a MySQL command. */
+    private static final int SQL_HEADER_BYTES = 5;
 
-    /** The types of the messages after which a client of PostgreSQL awaits a reply: Query, Sync and Flush. */
-    private static final String POSTGRES_COMMAND_ENDS = "QSH";
+    private static final int MYSQL_ID_BYTES = 4;
+    private static final int MYSQL_LAST_SEQUENCE_NUMBER = 0xff;
+    /** COM_STMT_PREPARE_OK, with the id of the statement. */
+    private static final Pattern MYSQL_PREPARED = Pattern.compile("...\1\0(.{4})", Pattern.DOTALL);
 
-    private static final Pattern POSTGRES_QUERY = compile("(?-i:Q).{4}" + KEYWORD);
-    private static final Pattern POSTGRES_PARSE = compile("(?-i:P).{4}([^\0]*)\0" + KEYWORD);
-    private static final Pattern POSTGRES_BIND = compile("(?-i:B).{4}[^\0]*\0([^\0]*)\0");
+    private static final char TLS_HANDSHAKE = 22;
+    private static final char TLS_APPLICATION_DATA = 23;
 
-    /** COM_QUERY, with or without an empty list of attributes. */
-    private static final Pattern MYSQL_QUERY = compile("...\0\3(?:\0\1)?" + KEYWORD);
+    private final Map<String, String> statementsById = new HashMap<>();
+    /** The statement that was sent or bound last. */
+    private String statement = "";
+    /** What the PostgreSQL messages since the last command have prepared or bound. */
+    private @Nullable String pendingContent;
 
-    /** COM_STMT_EXECUTE. */
-    private static final Pattern MYSQL_EXECUTE = compile("...\0\\x17");
+    private boolean hasCommand;
+    private boolean hasExecuteSinceFlush;
+    private boolean awaitsStatementId;
+    private boolean awaitsWrappedSequenceNumber;
+    private int handshakeRecordCount;
 
-    /** A statement after a semicolon. */
-    private static final Pattern LATER_STATEMENT = compile(";\\s*+([a-z]+)[\\s;\0]");
-    /** Four or more letters that are no part of a hexadecimal or mixed id. */
-    private static final Pattern WORD = compile("(?<![a-z0-9])(?![a-f]++(?![a-z]))[a-z]{4,}+(?![0-9])");
+    /**
+     * One command.
+     *
+     * @param name in lower case
+     * @param sample its start, with the text of its prepared statement
+     */
+    record Command(String name, String sample) {}
 
-    private final Map<String, String> keywordsByStatement = new HashMap<>();
-    /** Whether a message since the last of {@link #POSTGRES_COMMAND_ENDS} has named the command that they form together. */
-    private boolean isPostgresCommandNamed;
-
-    /** Returns the lower-case name of the command that begins with the message {@code sample}, or null if none does. */
+    /** Returns the command that the message {@code sample} completes, or null if it completes none. */
     @Nullable
-    String readCommand(CommandFramer.Dialect dialect, String sample) {
-        if (dialect == CommandFramer.Dialect.POSTGRES) {
-            String name = skipSessionStatements(readPostgresKeyword(sample), sample);
-            boolean wasNamed = isPostgresCommandNamed;
-            isPostgresCommandNamed = (wasNamed || name != null) && POSTGRES_COMMAND_ENDS.indexOf(sample.charAt(0)) < 0;
-            return wasNamed ? null : name;
-        }
-        if (dialect == CommandFramer.Dialect.MYSQL) {
-            return MYSQL_EXECUTE.matcher(sample).lookingAt()
-                    ? "execute"
-                    : skipSessionStatements(findName(MYSQL_QUERY, sample), sample);
-        }
-        String name = Objects.requireNonNullElse(findName(COMMAND, sample), UNKNOWN);
-        return SESSION_COMMANDS.contains(name) ? null : name;
+    Command readCommand(CommandFramer.Dialect dialect, String sample) {
+        Command command = switch (dialect) {
+            case POSTGRES -> readPostgresCommand(sample);
+            case MYSQL -> readMysqlCommand(sample);
+            case TLS -> readTlsRecord(sample);
+            default -> readNamedCommand(sample);
+        };
+        hasCommand |= command != null;
+        return command;
     }
 
-    /** A query that starts with session statements is named by its first other statement. */
-    private static @Nullable String skipSessionStatements(@Nullable String keyword, String sample) {
-        if (keyword == null || !SESSION_STATEMENTS.contains(keyword)) {
-            return keyword;
+    /** Reads the start of the reply to the latest command. */
+    void readReply(String sample) {
+        Matcher prepared = MYSQL_PREPARED.matcher(sample);
+        if (awaitsStatementId && prepared.lookingAt()) {
+            storeStatement(prepared.group(1));
         }
-        return LATER_STATEMENT
-                .matcher(sample)
-                .results()
-                .map(match -> match.group(1).toLowerCase(Locale.ROOT))
-                .filter(laterKeyword -> !SESSION_STATEMENTS.contains(laterKeyword))
-                .findFirst()
-                .orElse(null);
+        awaitsStatementId = false;
     }
 
-    /** Returns the words of {@code sample}, which are equal for two polls that differ in times, counters and ids. */
-    static String extractWords(String sample) {
-        return WORD.matcher(sample).results().map(MatchResult::group).collect(Collectors.joining(" "));
+    private @Nullable Command readNamedCommand(String sample) {
+        Matcher matcher = COMMAND.matcher(sample);
+        String name = matcher.lookingAt() ? matcher.group(1).toLowerCase(Locale.ROOT) : UNKNOWN;
+        return POOL_COMMANDS.contains(name) || (!hasCommand && SESSION_COMMANDS.contains(name))
+                ? null
+                : new Command(name, sample);
     }
 
-    /** A statement keeps its name once the client has prepared it and only binds it. */
-    private @Nullable String readPostgresKeyword(String sample) {
-        Matcher parse = POSTGRES_PARSE.matcher(sample);
-        if (parse.lookingAt()) {
-            String keyword = parse.group(2).toLowerCase(Locale.ROOT);
-            if (keywordsByStatement.size() < MAX_STATEMENT_COUNT) {
-                keywordsByStatement.put(parse.group(1), keyword);
+    private @Nullable Command readPostgresCommand(String sample) {
+        String body = sample.substring(SQL_HEADER_BYTES);
+        // The terminators stand in for those of a truncated message.
+        String[] fields = (body + "\0\0").split("\0", 3);
+        return switch (sample.charAt(0)) {
+            // The start, a password, Terminate; and Describe, Close and CopyData, which a later message completes.
+            case '\0', 'p', 'X', 'D', 'C', 'd' -> null;
+            case 'Q' -> {
+                statement = fields[0];
+                yield readStatement(statement, statement);
             }
-            return keyword;
+            case 'P' -> {
+                statement = fields[1];
+                pendingContent = statement;
+                storeStatement(fields[0]);
+                yield null;
+            }
+            case 'B' -> {
+                statement = statementsById.getOrDefault(fields[1], "execute");
+                pendingContent = statement + "\0" + fields[2];
+                yield null;
+            }
+            case 'E' -> {
+                hasExecuteSinceFlush = true;
+                yield takePendingCommand(new Command("fetch", statement));
+            }
+            case 'S', 'H' -> {
+                // A Sync by itself commits the implicit transaction.
+                boolean isLoneSync = sample.charAt(0) == 'S' && !hasExecuteSinceFlush && hasCommand;
+                hasExecuteSinceFlush = false;
+                yield takePendingCommand(isLoneSync ? new Command("sync", statement) : null);
+            }
+            case 'c', 'f' -> new Command("copydone", statement);
+            case 'F' -> new Command("call", body);
+            default -> new Command(UNKNOWN, sample);
+        };
+    }
+
+    private @Nullable Command takePendingCommand(@Nullable Command defaultCommand) {
+        String content = pendingContent;
+        pendingContent = null;
+        return content == null ? defaultCommand : readStatement(statement, content);
+    }
+
+    private @Nullable Command readMysqlCommand(String sample) {
+        boolean isEmpty = sample.length() < SQL_HEADER_BYTES;
+        boolean isCommand = sample.charAt(3) == 0 && !awaitsWrappedSequenceNumber && !isEmpty;
+        awaitsWrappedSequenceNumber = sample.charAt(3) == MYSQL_LAST_SEQUENCE_NUMBER && !isEmpty;
+        if (!isCommand) {
+            // The packet belongs to the login, or to the file of LOAD DATA LOCAL, which an empty packet ends.
+            return isEmpty && hasCommand ? new Command("loaddone", "") : null;
         }
-        Matcher bind = POSTGRES_BIND.matcher(sample);
-        return bind.lookingAt()
-                ? keywordsByStatement.getOrDefault(bind.group(1), UNKNOWN)
-                : findName(POSTGRES_QUERY, sample);
+        String body = sample.substring(SQL_HEADER_BYTES);
+        int idLength = Math.min(body.length(), MYSQL_ID_BYTES);
+        String content =
+                statementsById.getOrDefault(body.substring(0, idLength), statement) + "\0" + body.substring(idLength);
+        return switch (sample.charAt(SQL_HEADER_BYTES - 1)) {
+            // COM_QUIT, COM_PING; and COM_STMT_SEND_LONG_DATA and COM_STMT_CLOSE, which have no reply.
+            case 0x01, 0x0e, 0x18, 0x19 -> null;
+            // COM_INIT_DB, COM_CHANGE_USER, COM_SET_OPTION and COM_RESET_CONNECTION.
+            case 0x02, 0x11, 0x1b, 0x1f -> hasCommand ? new Command("session", "") : null;
+            case 0x03 -> {
+                // COM_QUERY may start with an empty list of attributes.
+                String text = body.startsWith("\0\1") ? body.substring(2) : body;
+                yield readStatement(text, text);
+            }
+            case 0x16 -> {
+                statement = body;
+                awaitsStatementId = true;
+                yield new Command("prepare", body);
+            }
+            // COM_STMT_EXECUTE, and MariaDB's COM_STMT_BULK_EXECUTE.
+            case 0x17, 0xfa -> new Command("execute", content);
+            case 0x1a -> new Command("reset", content);
+            case 0x1c -> new Command("fetch", content);
+            default -> new Command(UNKNOWN, sample);
+        };
     }
 
-    private static @Nullable String findName(Pattern pattern, String sample) {
-        Matcher matcher = pattern.matcher(sample);
-        return matcher.lookingAt() ? matcher.group(1).toLowerCase(Locale.ROOT) : null;
+    /** In TLS 1.3, the only record of type handshake is ClientHello, and Finished has the type of application data. */
+    private @Nullable Command readTlsRecord(String sample) {
+        boolean isData = sample.charAt(0) == TLS_APPLICATION_DATA;
+        if (sample.charAt(0) == TLS_HANDSHAKE || (isData && handshakeRecordCount == 1)) {
+            handshakeRecordCount++;
+            return null;
+        }
+        return isData ? new Command(UNKNOWN, sample) : null;
     }
 
-    private static Pattern compile(String expression) {
-        return Pattern.compile(expression, Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+    private @Nullable Command readStatement(String text, String content) {
+        // The end of a longer text may be missing from its sample.
+        boolean isWhole = text.length() < MessageContent.SAMPLE_LENGTH / 2;
+        return isWhole && (SqlStatements.isEmpty(text) || (!hasCommand && SqlStatements.isSessionSetup(text)))
+                ? null
+                : new Command(SqlStatements.readKeyword(isWhole ? text : text.substring(0, text.lastIndexOf(' ') + 1)), content);
+    }
+
+    private void storeStatement(String id) {
+        if (statementsById.size() >= MAX_STATEMENT_COUNT) {
+            statementsById.clear();
+        }
+        statementsById.put(id, statement);
     }
 }

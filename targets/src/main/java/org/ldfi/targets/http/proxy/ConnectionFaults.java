@@ -20,11 +20,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     private boolean isEnding;
     private @Nullable Attempt droppedAttempt;
 
-    /** {@code isStanding} says whether the connection was opened for no request of a run. */
-    ConnectionFaults(InstanceProxy instance, Channel caller, boolean isStanding) {
+    ConnectionFaults(InstanceProxy instance, Channel caller) {
         this.instance = instance;
         this.caller = caller;
-        instance.standingConnections.addConnection(caller, isStanding);
     }
 
     /** Consumes {@code bytes}, and returns how many of them precede a message that does not arrive. */
@@ -45,32 +43,38 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         return isSilenced ? bytes.readableBytes() : readBytes(bytes.slice(), isFromCaller, run);
     }
 
+    /** Returns the attempt of a message that has no reply and starts with {@code sample}, or null if it is none. */
+    final @Nullable Attempt beginMessage(@Nullable Run run, String callName, String sample) {
+        return beginAttempt(run, MessageContent.ofValues(callName, sample), containsRunId(sample, run));
+    }
+
     /**
      * Returns the attempt of a message, or null if it is none.
      *
-     * @param sample the start of the message, by whose words polls are recognized; null for an unknown protocol
+     * @param isWorkOfRun whether the message is known to serve {@code run}, even if it looks like background traffic
      */
-    final @Nullable Attempt beginAttempt(@Nullable Run run, String callName, @Nullable String sample) {
+    final @Nullable Attempt beginAttempt(@Nullable Run run, MessageContent content, boolean isWorkOfRun) {
         CallNaming naming = instance.route.naming();
-        String text =
-                sample == null ? callName : callName + " " + CommandNames.extractWords(Secrets.maskSecrets(sample));
-        if (sample != null && naming.isIgnored(text)) {
+        boolean isIgnored = naming.isIgnored(content.text());
+        if (isIgnored || (!isWorkOfRun && naming.getTraffic().isBackground(content))) {
             if (run != null) {
-                naming.recordBypass("", text);
+                naming.recordBypass("", content.text());
+            }
+            if (run != null && !isIgnored) {
+                naming.getTraffic().recordBypass(content);
             }
             return null;
         }
         if (run == null) {
-            instance.registry.recordIdleCommand(callName, text);
+            instance.registry.recordIdleCommand(content);
             return null;
         }
-        recordPending(run, callName);
-        // In an unknown protocol, handshakes and heartbeats would shift the numbers.
-        return run.recordCommand(instance.route.instance(), callName, sample != null && naming.isOrdered(callName));
+        return run.recordCommand(instance.route.instance(), content.callName());
     }
 
-    /** Notes that a message named {@code callName} belongs to {@code run}. */
-    void recordPending(Run run, String callName) {}
+    static boolean containsRunId(String sample, @Nullable Run run) {
+        return run != null && (sample.contains(run.getId()) || sample.contains(TraceContext.toKey(run.getTraceId())));
+    }
 
     /** Applies the injection of {@code attempt} to its request or its response. Returns whether that message arrives. */
     final boolean applyInjection(@Nullable Attempt attempt, boolean isRequest) {

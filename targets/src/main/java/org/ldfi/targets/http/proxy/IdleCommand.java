@@ -1,8 +1,17 @@
 package org.ldfi.targets.http.proxy;
 
 /**
- * A command to a plain TCP service, or a WebSocket message, that arrived between runs.
+ * A message without a trace id, such as a command to a plain TCP service, that arrived between runs.
  *
- * @param text the call's name and the first words of the command, without numbers and ids
+ * @param firstNanos the value of {@link System#nanoTime} at its first arrival
+ * @param lastNanos the same at its latest arrival
  */
-public record IdleCommand(String callName, String text) {}
+public record IdleCommand(MessageContent content, long firstNanos, long lastNanos) {
+    public String callName() {
+        return content.callName();
+    }
+
+    public String text() {
+        return content.text();
+    }
+}

@@ -11,8 +11,10 @@ import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +42,8 @@ final class InstanceProxy {
     final StandingConnections standingConnections;
     /** Whether a caller has opened a WebSocket, whose messages carry no trace id. */
     volatile boolean hasWebSocket;
+
+    final Map<String, ByteStreamFaults.Reply> repliesByPoll = new HashMap<>();
 
     private final Listener listener;
     private final Set<Channel> callers = new HashSet<>();
@@ -72,6 +76,7 @@ final class InstanceProxy {
         eventLoop
                 .submit(() -> {
                     isReady = value;
+                    repliesByPoll.clear();
                     List<Channel> affected = List.copyOf(value ? parkedCallers : callers);
                     parkedCallers.clear();
                     affected.forEach(value ? this::connectCaller : Channels::closeAbruptly);

@@ -21,12 +21,6 @@ public final class Run {
     /** Bounds the evidence of a caller that retries without end. Further calls are forwarded and not recorded. */
     public static final int MAX_ATTEMPT_COUNT = 10_000;
 
-    /** Bounds the injection points of a loop of plain TCP commands with one name. */
-    public static final int MAX_NUMBERED_COMMAND_COUNT = 8;
-
-    /** Two commands also overlap when a caller has just timed out, or when one is the late work of another run. */
-    private static final int MIN_OVERLAPPING_COMMAND_COUNT = 3;
-
     private static final int MAX_RECORDED_BODY_BYTES = 64 << 20;
 
     final RunPlan plan;
@@ -40,7 +34,6 @@ public final class Run {
     private final Map<String, Attempt> attemptsById = new HashMap<>();
     private final Map<String, List<Attempt>> attemptsByCallPath = new HashMap<>();
     private final Map<String, Boolean> isReceivedByStepId = new HashMap<>();
-    private final Map<String, Integer> pendingCountsByCommand = new HashMap<>();
     private final Set<String> crashedInstances = new HashSet<>();
     private final List<Runnable> connectionClosers = new ArrayList<>();
     private final List<Runnable> tcpConnectionClosers = new ArrayList<>();
@@ -146,23 +139,11 @@ public final class Run {
         return Decision.of(beginAttempt(parent.orElse(null), callName, instance, head));
     }
 
-    /**
-     * Returns the attempt of a command to the plain TCP service {@code instance}, or null if the command is none. If the
-     * commands named {@code callName} have no fixed order, their numbers would not repeat. Then only the first is an
-     * attempt, and the first after the caller has given up on a dropped one.
-     */
-    synchronized @Nullable Attempt recordCommand(String instance, String callName, boolean isOrdered) {
-        if (crashedInstances.contains(instance)) {
+    /** Returns the attempt of a message without a trace id to or from {@code instance}, or null if the message is none. */
+    synchronized @Nullable Attempt recordCommand(String instance, String callName) {
+        log.isTruncated |= attemptsById.size() >= MAX_ATTEMPT_COUNT;
+        if (log.isTruncated || crashedInstances.contains(instance)) {
             return null;
-        }
-
-        List<Attempt> attempts = attemptsByCallPath.get(callName);
-        if (attempts != null && !(isOrdered && attempts.size() < MAX_NUMBERED_COMMAND_COUNT)) {
-            Attempt previous = attempts.get(attempts.size() - 1);
-            if (previous.isOpen() || !previous.injection.action().isDrop()) {
-                log.unnumberedCommands.add(callName);
-                return null;
-            }
         }
         // Bytes do not show where a reply ends, so the faults alone determine the result.
         Attempt attempt = beginAttempt(null, callName, instance, null);
@@ -173,12 +154,6 @@ public final class Run {
             attempt.recordDisconnect();
         }
         return attempt;
-    }
-
-    /** Adds {@code change} to the number of commands named {@code callName} that await a reply. */
-    synchronized void addPendingCommands(String callName, int change) {
-        int pendingCount = pendingCountsByCommand.merge(callName, change, Integer::sum);
-        log.overlapsByCommand.merge(callName, pendingCount >= MIN_OVERLAPPING_COMMAND_COUNT, Boolean::logicalOr);
     }
 
     /** Records one attempt for all that is sent to the hung, plain TCP service {@code instance}. */

@@ -1,9 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +16,6 @@ final class RunLog {
 
     final SortedSet<Fault> firedFaults = new TreeSet<>();
     final SortedSet<String> untracedCalls = new TreeSet<>();
-    final SortedSet<String> unnumberedCommands = new TreeSet<>();
-    final Map<String, Boolean> overlapsByCommand = new HashMap<>();
     boolean isTruncated;
 
     @Nullable

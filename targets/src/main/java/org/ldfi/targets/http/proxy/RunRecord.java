@@ -3,7 +3,6 @@ package org.ldfi.targets.http.proxy;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -18,8 +17,6 @@ public final class RunRecord {
     private final List<CallRecord> clientCalls;
     private final FaultSet firedFaults;
     private final SortedSet<String> untracedCalls;
-    private final List<String> unnumberedCommands;
-    private final Map<String, Boolean> overlapsByCommand;
     private final Set<String> waitingPaths = new HashSet<>();
     private final boolean isTruncated;
     private final @Nullable String unreachableInstance;
@@ -30,8 +27,6 @@ public final class RunRecord {
     RunRecord(RunLog log, long nowNanos) {
         firedFaults = new FaultSet(List.copyOf(log.firedFaults));
         untracedCalls = new TreeSet<>(log.untracedCalls);
-        unnumberedCommands = List.copyOf(log.unnumberedCommands);
-        overlapsByCommand = Map.copyOf(log.overlapsByCommand);
         isTruncated = log.isTruncated;
         unreachableInstance = log.unreachableInstance;
         hasDelayedOrphan = log.orphans.stream().anyMatch(Attempt::isDelayedOrphan);
@@ -63,16 +58,6 @@ public final class RunRecord {
     /** Returns the names of calls that arrived during the run and could not be assigned to any run. */
     public SortedSet<String> getUntracedCalls() {
         return untracedCalls;
-    }
-
-    /** Returns the names of the plain TCP commands of which some were no attempts, and so offered no fault. */
-    public List<String> getUnnumberedCommands() {
-        return unnumberedCommands;
-    }
-
-    /** Returns, for the name of each plain TCP command, whether three such commands awaited their replies at once. */
-    public Map<String, Boolean> getOverlapsByCommand() {
-        return overlapsByCommand;
     }
 
     /** Throws a {@link LimitExceededException} if the run made more than {@link Run#MAX_ATTEMPT_COUNT} calls. */

@@ -39,7 +39,7 @@ public final class RunRegistry {
     private final Map<String, ProxyProblem> problemsByInstance = new TreeMap<>();
     private final List<LateCall> lateCalls = new ArrayList<>();
     private final Set<String> recoveredRunIds = new HashSet<>();
-    private final Map<String, IdleCommand> idleCommandsByText = new LinkedHashMap<>();
+    private final Map<MessageContent, IdleCommand> idleCommandsByContent = new LinkedHashMap<>();
     private final AbortedHandshakes abortedHandshakes = new AbortedHandshakes();
     private final List<Runnable> beginListeners = new CopyOnWriteArrayList<>();
     private @Nullable Run exclusiveRun;
@@ -171,10 +171,10 @@ public final class RunRegistry {
                         faults.faults().stream().map(Fault::getRealService).anyMatch(service::equals));
     }
 
-    /** Returns the latest idle command of each text since the last poll. */
+    /** Returns the idle commands since the last poll, apart from known background traffic. */
     public synchronized List<IdleCommand> pollIdleCommands() {
-        List<IdleCommand> commands = List.copyOf(idleCommandsByText.values());
-        idleCommandsByText.clear();
+        List<IdleCommand> commands = List.copyOf(idleCommandsByContent.values());
+        idleCommandsByContent.clear();
         return commands;
     }
 
@@ -184,12 +184,15 @@ public final class RunRegistry {
     }
 
     /** Records a command outside any exclusive run. With no run at all, it comes from a start, a reset or a check. */
-    synchronized void recordIdleCommand(String callName, String text) {
+    synchronized void recordIdleCommand(MessageContent content) {
         if (runsByKey.isEmpty()) {
             outsideCommandCount++;
-        } else if (idleCommandsByText.size() < MAX_LATE_CALL_COUNT) {
-
-            idleCommandsByText.put(text, new IdleCommand(callName, text));
+        } else if (idleCommandsByContent.size() < MAX_LATE_CALL_COUNT) {
+            long nowNanos = System.nanoTime();
+            idleCommandsByContent.compute(
+                    content,
+                    (key, earlier) ->
+                            new IdleCommand(key, earlier == null ? nowNanos : earlier.firstNanos(), nowNanos));
         }
     }
 

@@ -14,7 +14,8 @@ final class WebSocketFaults extends ConnectionFaults {
     private final WebSocketFramer instanceFramer = new WebSocketFramer();
 
     WebSocketFaults(InstanceProxy instance, Channel caller, boolean isStanding) {
-        super(instance, caller, isStanding);
+        super(instance, caller);
+        instance.standingConnections.addConnection(caller, isStanding);
         instance.hasWebSocket = true;
     }
 
@@ -27,7 +28,11 @@ final class WebSocketFaults extends ConnectionFaults {
         WebSocketFramer framer = isFromCaller ? callerFramer : instanceFramer;
         String callName = InjectionPoints.formatWebSocketName(instance.route.instance(), isFromCaller);
         for (int startIndex = 0; framer.readMessage(bytes); startIndex = bytes.readerIndex()) {
-            if (!applyInjection(beginAttempt(run, callName, framer.takeSample()), isFromCaller)) {
+            String sample = framer.takeSample();
+            Attempt attempt = framer.isReadable()
+                    ? beginMessage(run, callName, sample)
+                    : beginAttempt(run, MessageContent.ofOpaqueBytes(callName, sample), true);
+            if (!applyInjection(attempt, isFromCaller)) {
                 return startIndex;
             }
         }

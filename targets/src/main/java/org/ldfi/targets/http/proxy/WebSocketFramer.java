@@ -1,7 +1,12 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteOrder;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the data messages in one direction of a WebSocket (RFC 6455, section 5). Control frames belong to no message. */
 final class WebSocketFramer extends MessageFramer {
@@ -15,16 +20,45 @@ final class WebSocketFramer extends MessageFramer {
     /** The value of the 7-bit length that announces a 16-bit length. The next value announces a 64-bit one. */
     private static final int EXTENDED_LENGTH = 126;
 
+    /** What the sender has removed from the end of a compressed message. */
+    private static final byte[] DEFLATE_TRAILER = {0, 0, -1, -1};
+
     private final StringBuilder sample = new StringBuilder();
+    /** A message may refer to the content of earlier ones, so all pass through one inflater. */
+    private @Nullable Inflater inflater;
+
     private boolean isCompressed;
+    private boolean isReadable = true;
     private int payloadIndex;
 
-    /** Returns the unmasked start of the message that has just ended, or an empty string if it is compressed. */
+    /** Returns the unmasked and decompressed start of the message that has just ended. */
     String takeSample() {
-        String text = isCompressed ? "" : sample.toString();
+        if (isCompressed) {
+            inflateBytes(DEFLATE_TRAILER);
+        }
+        String text = sample.toString();
         sample.setLength(0);
         isCompressed = false;
         return text;
+    }
+
+    /** Returns false once a message could not be decompressed, so that samples say nothing. */
+    boolean isReadable() {
+        return isReadable;
+    }
+
+    private void inflateBytes(byte[] input) {
+        inflater = inflater == null ? new Inflater(true) : inflater;
+        inflater.setInput(input);
+        byte[] output = new byte[MessageContent.SAMPLE_LENGTH];
+        try {
+            for (int byteCount = inflater.inflate(output); byteCount > 0; byteCount = inflater.inflate(output)) {
+                MessageContent.appendBytes(sample, Unpooled.wrappedBuffer(output, 0, byteCount));
+            }
+            isReadable &= !inflater.finished();
+        } catch (DataFormatException e) {
+            isReadable = false;
+        }
     }
 
     @Override
@@ -44,10 +78,18 @@ final class WebSocketFramer extends MessageFramer {
 
     @Override
     void readPayload(ByteBuf part) {
-        while (!isControlFrame() && part.isReadable() && sample.length() < CommandNames.SAMPLE_LENGTH) {
-            int mask = isMasked() ? header.charAt(header.length() - MASK_BYTES + payloadIndex % MASK_BYTES) : 0;
-            sample.append((char) (part.readUnsignedByte() ^ mask));
-            payloadIndex++;
+        if (isControlFrame() || (!isCompressed && sample.length() == MessageContent.SAMPLE_LENGTH)) {
+            return;
+        }
+        byte[] payload = ByteBufUtil.getBytes(part);
+        for (int index = 0; isMasked() && index < payload.length; index++) {
+            payload[index] ^= (byte) header.charAt(header.length() - MASK_BYTES + payloadIndex);
+            payloadIndex = (payloadIndex + 1) % MASK_BYTES;
+        }
+        if (isCompressed) {
+            inflateBytes(payload);
+        } else {
+            MessageContent.appendBytes(sample, Unpooled.wrappedBuffer(payload));
         }
     }
 

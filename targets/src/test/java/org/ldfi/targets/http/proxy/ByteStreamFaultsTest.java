@@ -83,18 +83,18 @@ class ByteStreamFaultsTest {
     }
 
     @Test
-    void threeCommandsThatAwaitTheirRepliesTogetherOverlap() throws Exception {
+    void eachOfThreeCommandsThatAwaitTheirRepliesTogetherIsAnAttempt() throws Exception {
         fixture.beginRun();
         passText(caller, handler, COMMAND);
         passText(cache.connectCaller(), cache.acceptCaller(), COMMAND);
-        assertThat(fixture.run.getRecord().getOverlapsByCommand()).containsEntry("cache.0.tcp.incr", false);
-
         passText(cache.connectCaller(), cache.acceptCaller(), COMMAND);
-        assertThat(fixture.endRun().getOverlapsByCommand()).containsEntry("cache.0.tcp.incr", true);
+        assertThat(fixture.endRun().getCalls())
+                .map(CallRecord::path)
+                .containsExactly("cache.0.tcp.incr@1", "cache.0.tcp.incr@2", "cache.0.tcp.incr@3");
     }
 
     @Test
-    void ofUnorderedCommandsOnlyTheFirstAndItsRetryAreAttempts() throws Exception {
+    void commandsBeforeAndAfterTheEndOfADroppedOneAreAttempts() throws Exception {
         fixture.beginRun("drop-response:cache.0.tcp.set@1");
         passText(caller, handler, UNORDERED_COMMAND);
         writeText(handler, ":1\r\n");
@@ -106,13 +106,13 @@ class ByteStreamFaultsTest {
         passText(retryHandler, retryCaller, ":2\r\n");
         assertThat(fixture.run.getRecord().getCalls())
                 .as("attempts while the first caller waits")
-                .hasSize(1);
+                .hasSize(2);
         caller.shutdownOutput();
         expectEnd(handler);
         passText(retryCaller, retryHandler, UNORDERED_COMMAND);
         passText(retryHandler, retryCaller, ":2\r\n");
         assertThat(describeCalls(fixture.endRun().getCalls()))
-                .containsExactly("cache.0.tcp.set@1=timeout/ok", "cache.0.tcp.set@2=ok/ok");
+                .containsExactly("cache.0.tcp.set@1=timeout/ok", "cache.0.tcp.set@2=ok/ok", "cache.0.tcp.set@3=ok/ok");
         expectEnd(caller);
     }
 

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** The bytes follow each protocol's specification. Every stream is read whole, byte by byte, and in random parts. */
 class CommandNamesTest {
-    private static final String POSTGRES_STARTUP = "\0\0\0\20" + "\0\3\0\0" + "user\0a\0\0";
-    private static final String MYSQL_GREETING = "J\0\0\0\n8.0.36\0";
+    static final String POSTGRES_STARTUP = "\0\0\0\20" + "\0\3\0\0" + "user\0a\0\0";
+    static final String MYSQL_GREETING = "J\0\0\0\n8.0.36\0";
     private static final int SPLIT_COUNT = 100;
 
     @Test
@@ -82,17 +82,29 @@ class CommandNamesTest {
     }
 
     @Test
-    void otherAndEncryptedBytesMakeTheProtocolUnknown() {
+    void otherBytesMakeTheProtocolUnknown() {
         assertCommands("", "order 17\n", "(unknown)");
         assertCommands("", "GET /rpc HTTP/1.1\r\nHost: a\r\n\r\n", "(unknown)");
-        assertCommands("", "\0\0\0\10\4\322\26/" + "\26\3\3\0\40", "(unknown)");
-        assertCommands(MYSQL_GREETING, "\4\0\0\1\205\252\0\0" + "\26\3\3\0\40", "(unknown)");
+        // The login asks for zstd compression.
+        assertCommands(MYSQL_GREETING, "\4\0\0\1\205\242\0\4", "(unknown)");
+    }
+
+    @Test
+    void tlsRecordsAfterTheHandshakeAreCommandsWithoutAName() {
+        String handshake = "\26\3\3\0\1h";
+        String changeCipherSpec = "\24\3\3\0\1\1";
+        String data = "\27\3\3\0\2dd";
+        String version13 = handshake + changeCipherSpec + data + data + data;
+        assertCommands("", version13, "", "");
+        assertCommands("", handshake + handshake + changeCipherSpec + handshake + data + data, "", "");
+        assertCommands("", "\0\0\0\10\4\322\26/" + version13, "", "");
+        assertCommands(MYSQL_GREETING, "\4\0\0\1\205\252\0\0" + version13, "", "");
     }
 
     @Test
     void wordsOfACommandExcludeNumbersAndIds() {
-        assertThat(CommandNames.extractWords("SELECT * FROM outbox WHERE at < 1700 AND id = 'x7kqzz-beef-12ab'"))
-                .isEqualTo("SELECT FROM outbox WHERE");
+        assertThat(MessageContent.extractWords("SELECT * FROM outbox WHERE at < 1700 AND id = 'x7kqzz-beef-12ab'"))
+                .isEqualTo("SELECT FROM outbox WHERE at AND id");
     }
 
     private static void assertCommands(String greeting, String stream, String... expectedNames) {
@@ -106,7 +118,7 @@ class CommandNamesTest {
             for (ByteBuf part : splitText(stream, maxPartLength, random)) {
                 while (framer.readMessage(part)) {
                     Optional.ofNullable(reader.readCommand(framer.getDialect(), framer.takeSample()))
-                            .ifPresent(names::add);
+                            .ifPresent(command -> names.add(command.name()));
                 }
             }
             if (framer.getDialect() == CommandFramer.Dialect.UNKNOWN) {
@@ -125,7 +137,7 @@ class CommandNamesTest {
         return parts;
     }
 
-    private static String formatResp(String... arguments) {
+    static String formatResp(String... arguments) {
         return Stream.of(arguments)
                 .map(argument -> "$" + argument.length() + "\r\n" + argument + "\r\n")
                 .collect(Collectors.joining("", "*" + arguments.length + "\r\n", ""));
@@ -135,7 +147,7 @@ class CommandNamesTest {
         return (char) (12 + codeAndBody.length()) + "\0\0\0" + "\7\0\0\0" + "\0\0\0\0" + codeAndBody;
     }
 
-    private static String formatPostgres(char type, String body) {
-        return type + "\0\0\0" + (char) (4 + body.length()) + body;
+    static String formatPostgres(char type, String body) {
+        return type + "\0\0" + (char) ((4 + body.length()) >> 8) + (char) ((4 + body.length()) & 0xff) + body;
     }
 }

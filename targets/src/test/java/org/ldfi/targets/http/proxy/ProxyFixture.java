@@ -1,6 +1,8 @@
 package org.ldfi.targets.http.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.targets.http.proxy.ProxyFixture.OK;
+import static org.ldfi.targets.http.proxy.ProxyFixture.describeCalls;
 import static org.ldfi.targets.http.proxy.Sockets.readHead;
 import static org.ldfi.targets.http.proxy.Sockets.writeText;
 
@@ -34,6 +36,7 @@ final class ProxyFixture implements AfterEachCallback {
 
     final RunRegistry registry = new RunRegistry();
     final ProxyServer proxies = new ProxyServer(registry);
+    final TrafficProfile traffic = new TrafficProfile();
     Run run;
 
     /** The headers that the entry handler has received. */
@@ -69,7 +72,7 @@ final class ProxyFixture implements AfterEachCallback {
 
     InetSocketAddress startProxy(String name, int port, Protocol protocol, TlsIdentity tls) throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
-        CallNaming naming = new TargetNaming(SpanNames.getServiceName(name));
+        CallNaming naming = new TargetNaming(SpanNames.getServiceName(name), traffic);
         return proxies.startProxy(
                 new InetSocketAddress(loopback, 0),
                 new ProxyServer.Route(naming, name, new InetSocketAddress(loopback, port), protocol, tls));

@@ -3,10 +3,14 @@ package org.ldfi.targets.http.proxy;
 import java.nio.charset.StandardCharsets;
 
 /** Names a call by its service and its target, such as {@code store.key} for {@code /key}. */
-record TargetNaming(String service) implements CallNaming {
+record TargetNaming(String service, TrafficProfile traffic) implements CallNaming {
+    TargetNaming(String service) {
+        this(service, new TrafficProfile());
+    }
+
     @Override
-    public boolean isOrdered(String callName) {
-        return !callName.endsWith(".set");
+    public TrafficProfile getTraffic() {
+        return traffic;
     }
 
     @Override

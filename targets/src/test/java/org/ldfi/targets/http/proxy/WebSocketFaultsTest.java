@@ -30,6 +30,9 @@ class WebSocketFaultsTest {
     private static final String UPGRADE = "Upgrade: websocket\r\nConnection: Upgrade\r\n\r\n";
     private static final String MASKED_HELLO = "\201\205\067\372\041\075\177\237\115\121\130";
     private static final String HELLO = "\201\5Hello";
+    /** From RFC 7692, 7.2.3.2. The second message refers to the first. */
+    private static final String COMPRESSED_HELLOS = "\301\7\362\110\315\311\311\7\0" + "\301\5\362\0\21\0\0";
+
     private static final String PING = "\211\5Hello";
 
     @RegisterExtension
@@ -54,7 +57,7 @@ class WebSocketFaultsTest {
     @Test
     void messagesDoNotDependOnFragmentsControlFramesOrPackets() {
         String stream = MASKED_HELLO + PING + "\1\3Hel" + PING + "\200\2lo" + "\202\176\1\0" + "x".repeat(256)
-                + "\202\177\0\0\0\0\0\1\0\0" + "y".repeat(65_536) + "\301\1z";
+                + "\202\177\0\0\0\0\0\1\0\0" + "y".repeat(65_536) + COMPRESSED_HELLOS;
         Random random = new Random(1);
         for (int maxPartLength = 1; maxPartLength < 100_000; maxPartLength *= 2) {
             WebSocketFramer framer = new WebSocketFramer();
@@ -64,7 +67,14 @@ class WebSocketFaultsTest {
                     samples.add(framer.takeSample());
                 }
             }
-            assertThat(samples).containsExactly("Hello", "Hello", "x".repeat(256), "y".repeat(512), "");
+            assertThat(samples)
+                    .containsExactly(
+                            "Hello",
+                            "Hello",
+                            "x".repeat(256),
+                            "y".repeat(MessageContent.SAMPLE_LENGTH),
+                            "Hello",
+                            "Hello");
         }
     }
 

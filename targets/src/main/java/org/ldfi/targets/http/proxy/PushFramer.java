@@ -1,0 +1,81 @@
+package org.ldfi.targets.http.proxy;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteOrder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the messages that Redis and PostgreSQL send without a command: those of a subscription, and notifications. */
+final class PushFramer extends MessageFramer {
+    private static final int POSTGRES_HEADER_BYTES = 5;
+    /** A line of RESP that gives the length of a string, or the number of elements of an aggregate. */
+    private static final Pattern RESP_LENGTH = Pattern.compile("([$!=*~>%|])([0-9]{1,10})\r\n");
+    /** In RESP3, the confirmation of a subscription has the type of a push too. */
+    private static final Pattern RESP_PUSH =
+            Pattern.compile("[*>][234]\r\n\\$[0-9]+\r\n(?:[ps]?message|invalidate)\r\n");
+
+    private final boolean isPostgres;
+    private final StringBuilder sample = new StringBuilder();
+    private long remainingValueCount = 1;
+
+    PushFramer(boolean isPostgres) {
+        this.isPostgres = isPostgres;
+    }
+
+    /** Returns the start of the message that has just ended, or null if it is part of a reply. */
+    @Nullable
+    String takePush() {
+        String text = sample.toString();
+        sample.setLength(0);
+        if (isPostgres) {
+            // A NotificationResponse starts with the id of the notifying process.
+            return text.startsWith("A")
+                    ? text.substring(Math.min(text.length(), POSTGRES_HEADER_BYTES + Integer.BYTES))
+                    : null;
+        }
+        return RESP_PUSH.matcher(text).lookingAt() ? text : null;
+    }
+
+    @Override
+    long measurePayload() {
+        char lastByte = header.charAt(header.length() - 1);
+        if (sample.length() < MessageContent.SAMPLE_LENGTH) {
+            sample.append(lastByte);
+        }
+        if (isPostgres) {
+            if (header.length() == 2 && header.charAt(0) == 'N' && lastByte != 0) {
+                // The first byte has refused encryption, and is no NoticeResponse of 16 MiB or more.
+                header.deleteCharAt(0);
+            }
+            return header.length() < POSTGRES_HEADER_BYTES
+                    ? INCOMPLETE
+                    : Math.max(0, readInteger(1, Integer.BYTES, ByteOrder.BIG_ENDIAN) - Integer.BYTES);
+        }
+        if (lastByte != '\n' && header.length() < MessageContent.SAMPLE_LENGTH) {
+            return INCOMPLETE;
+        }
+        Matcher line = RESP_LENGTH.matcher(header);
+        if (!line.matches()) {
+            return 0;
+        }
+        long length = Long.parseLong(line.group(2));
+        if ("$!=".contains(line.group(1))) {
+            return length + "\r\n".length();
+        }
+        remainingValueCount += "%|".contains(line.group(1)) ? 2 * length : length;
+        return 0;
+    }
+
+    @Override
+    void readPayload(ByteBuf part) {
+        MessageContent.appendBytes(sample, part);
+    }
+
+    @Override
+    boolean endFrame() {
+        boolean endsMessage = remainingValueCount == 1;
+        remainingValueCount = Math.max(1, remainingValueCount - 1);
+        return endsMessage;
+    }
+}

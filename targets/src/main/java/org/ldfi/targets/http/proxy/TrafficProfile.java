@@ -1,0 +1,71 @@
+package org.ldfi.targets.http.proxy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** What the proxies of all copies have learned about the messages that carry no trace id. Thread-safe. */
+public final class TrafficProfile {
+    /** A message that comes again after this time is periodic, and no burst of the start. */
+    private static final Duration MIN_REPETITION_TIME = Duration.ofMillis(700);
+
+    private final Set<MessageContent> repeatedContents = ConcurrentHashMap.newKeySet();
+    /** The texts that an idle system repeats with varying details. */
+    private final Set<String> varyingTexts = ConcurrentHashMap.newKeySet();
+
+    private final Set<String> gaps = new ConcurrentSkipListSet<>();
+
+    /** Returns whether a system without requests keeps sending {@code content}. */
+    boolean isBackground(MessageContent content) {
+        return varyingTexts.contains(content.text()) || repeatedContents.contains(content);
+    }
+
+    /** Marks what repeats among the {@code commands} of a system without requests, and returns the names with a new mark. */
+    public Set<String> learnBackground(List<IdleCommand> commands) {
+        Set<String> callNames = new TreeSet<>();
+        for (List<IdleCommand> group : commands.stream()
+                .collect(Collectors.groupingBy(IdleCommand::text))
+                .values()) {
+            if (isPeriodic(group)) {
+                Map<MessageContent, List<IdleCommand>> commandsByContent =
+                        group.stream().collect(Collectors.groupingBy(IdleCommand::content));
+                boolean isNew = commandsByContent.values().stream().allMatch(TrafficProfile::isPeriodic)
+                        ? repeatedContents.addAll(commandsByContent.keySet())
+                        : varyingTexts.add(group.get(0).text());
+                if (isNew) {
+                    callNames.add(group.get(0).callName());
+                }
+            }
+        }
+        return callNames;
+    }
+
+    private static boolean isPeriodic(List<IdleCommand> commands) {
+        LongSummaryStatistics times = commands.stream()
+                .flatMapToLong(command -> LongStream.of(command.firstNanos(), command.lastNanos()))
+                .summaryStatistics();
+        return times.getMax() - times.getMin() >= MIN_REPETITION_TIME.toNanos();
+    }
+
+    /** Records that the background message {@code content} got no fault in a run. An equal length proves no equal content. */
+    void recordBypass(MessageContent content) {
+        if (content.isOpaque() && !repeatedContents.contains(content)) {
+            gaps.add("the " + content.callName()
+                    + " messages are encrypted or of an unknown protocol, and some also arrive without any request."
+                    + " Those of the same length got no faults. Turn off that encryption or those polls for the test,"
+                    + " or add '" + content.text() + "' to the service's 'ignore'");
+        }
+    }
+
+    /** Returns, for each kind of message that has been seen and cannot be tested, its name and the remedy. */
+    public List<String> listGaps() {
+        return List.copyOf(gaps);
+    }
+}
