@@ -58,7 +58,7 @@ public final class ProxyBenchmark {
     }
 
     private static final class FixedNaming implements CallNaming {
-private final TrafficProfile traffic = new TrafficProfile();
+private final TrafficProfile traffic = new TrafficProfile(callName -> {});
 
         @Override
         public TrafficProfile getTraffic() {

@@ -79,12 +79,14 @@ public final class InjectionPoints {
                 }
             }
             case DROP_RESPONSE, RESET -> {
-                if (!isOneWayMessage(attempt.node(), rpc, true)) {
+                if (!isOneWayMessage(attempt.node(), rpc, true)
+                        && !(kind == FaultKind.DROP_RESPONSE && isStreamMessage(attempt.node(), rpc, false))) {
                     visitor.accept(path);
                 }
             }
             case ERROR, DELAY_REQUEST, DELAY_RESPONSE, STALL_RESPONSE -> {
-                if (!isByteStream(attempt.node(), rpc)) {
+                if (!isByteStream(attempt.node(), rpc)
+                        || (kind == FaultKind.STALL_RESPONSE && isStreamMessage(attempt.node(), rpc, false))) {
                     visitor.accept(path);
                 }
             }
@@ -145,7 +147,18 @@ public final class InjectionPoints {
     /** A message offers the faults of a request if it is from the caller, and otherwise those of a response. */
     private static boolean isOneWayMessage(TraceNode attempt, SpanKind.Rpc rpc, boolean isFromCaller) {
         return attempt.getName().startsWith(formatWebSocketName(rpc.instance(), isFromCaller))
+                || isStreamMessage(attempt, rpc, isFromCaller)
                 || (!isFromCaller && attempt.getName().startsWith(formatDeliveryName(rpc.instance()) + "@"));
+    }
+
+    /** Returns the name of the messages in one direction of the HTTP calls to {@code instance} that outlive runs. */
+    public static String formatStreamName(String instance, boolean isFromCaller) {
+        return instance + (isFromCaller ? ".http.send" : ".http.receive");
+    }
+
+    /** Such a message from the instance is part of a response, so its loss is {@code stall-response}, and no drop. */
+    private static boolean isStreamMessage(TraceNode attempt, SpanKind.Rpc rpc, boolean isFromCaller) {
+        return attempt.getName().startsWith(formatStreamName(rpc.instance(), isFromCaller) + "@");
     }
 
     /** Returns the name of what the plain TCP service {@code instance} sends in a run without a command of that run. */

@@ -57,7 +57,7 @@ public enum FaultKind {
     public static final String HALF_MESSAGE = "half";
 
     /** Bounds the points of a long stream: a campaign cuts it after each of its messages up to this one. */
-    public static final int MAX_CUT_MESSAGE_COUNT = 8;
+    public static final int MAX_CUT_MESSAGE_COUNT = 1000;
 
     public static final List<FaultKind> DEFAULTS = List.of(CRASH, DROP_REQUEST, DROP_RESPONSE);
 

@@ -31,6 +31,10 @@ final class BackgroundCommands {
     void watchFirstCopy(SystemCopy copy) throws InterruptedException {
         if (!hasWatched.getAndSet(true)) {
             watchCopy(copy, INTERVAL, "");
+            // The messages of a call count only once it has proved to be standing.
+            if (names.traffic.hasStandingCalls()) {
+                watchCopy(copy, INTERVAL, "");
+            }
         }
     }
 

@@ -46,7 +46,7 @@ record Call(
                 VaryingText.maskText(record.request().target()) + " "
                         + MessageMasks.maskBody(record.request().body().toByteArray()),
                 response == null ? "" : MessageMasks.maskBody(response.body().toByteArray()),
-                response == null ? 0 : response.countMessages(),
+                response == null ? 0 : response.messageCount(),
                 record.children().stream().map(Call::of).toList());
     }
 

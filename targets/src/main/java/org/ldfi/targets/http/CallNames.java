@@ -14,10 +14,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
-import org.ldfi.targets.http.proxy.Message;
 import org.ldfi.targets.http.proxy.TrafficProfile;
 
 /**
@@ -33,12 +32,12 @@ final class CallNames {
     private static final Pattern GENERATED_SEGMENT = Pattern.compile("(?!-replica)(.*[0-9].*|.{6,})");
 
     /** The name of a plain TCP command or a WebSocket message, which has no generated part. */
-    private static final Pattern COMMAND_NAME = Pattern.compile("[^.]+\\.[0-9]+\\.(tcp|ws).*");
+    private static final Pattern COMMAND_NAME = Pattern.compile("[^.]+\\.[0-9]+\\.(tcp|ws|http).*");
 
     private static final int MIN_OVERLAP_COUNT = 3;
     private static final double MIN_OVERLAP_SHARE = 0.25;
 
-    final TrafficProfile traffic = new TrafficProfile();
+    final TrafficProfile traffic = new TrafficProfile(this::recordTrafficChange);
 
     /** The plain TCP services whose commands the proxy cannot delimit. */
     final Set<String> servicesWithUnknownProtocol = ConcurrentHashMap.newKeySet();
@@ -48,7 +47,6 @@ final class CallNames {
 
     private final Set<String> bypassedInstances = new ConcurrentSkipListSet<>();
     private final Set<String> ignoredCalls = new ConcurrentSkipListSet<>();
-    private final Set<String> longStreamNames = new ConcurrentSkipListSet<>();
 
     /** The segments of a name, of which the varying ones end with {@link VaryingText#MASK}. */
     private final List<List<String>> templates = new CopyOnWriteArrayList<>();
@@ -91,14 +89,10 @@ final class CallNames {
 
     /** Returns a sentence for each kind of call that has been seen in a run, and did not get all of its faults. */
     List<String> describeUntestedCalls() {
-        return Stream.concat(
-                        ignoredCalls.stream()
-                                .map(
-                                        call -> "not tested: the calls to " + call
-                                                + " that came without trace context got no faults, since they are health checks or 'ignore' lists them"),
-                        longStreamNames.stream()
-                                .map(name -> "crash-mid-response covers only the first "
-                                        + FaultKind.MAX_CUT_MESSAGE_COUNT + " messages of the response of " + name))
+        return ignoredCalls.stream()
+                .map(
+                        call -> "not tested: the calls to " + call
+                                + " that came without trace context got no faults, since they are health checks or 'ignore' lists them")
                 .toList();
     }
 
@@ -111,6 +105,11 @@ final class CallNames {
     synchronized void markBackground(String callName) {
         backgroundCommands.add(callName);
         recordChange(publishedNames.contains(callName) ? callName : null);
+    }
+
+    /** No answer so far has the messages of the call {@code callName} as they now count. */
+    private synchronized void recordTrafficChange(String callName) {
+        recordChange(callName);
     }
 
     String applyMasks(String name) {
@@ -130,8 +129,15 @@ final class CallNames {
     synchronized void publishNames(Observation observation) {
         observation
                 .streamCalls()
-                .filter(call -> call.responseMessageCount() == Message.MAX_COUNTED_MESSAGES)
-                .forEach(call -> longStreamNames.add(call.callName()));
+                // A campaign that has not come to the last cut does not ask for the further ones.
+                .filter(call -> observation
+                        .firedFaults()
+                        .contains(new Fault(
+                                FaultKind.CRASH_MID_RESPONSE,
+                                call.path() + FaultKind.STEP_SEPARATOR + FaultKind.MAX_CUT_MESSAGE_COUNT)))
+                .forEach(call -> traffic.addGap("the response of " + call.callName()
+                        + " was cut only after each of its first " + FaultKind.MAX_CUT_MESSAGE_COUNT
+                        + " messages. Request a shorter stream, or leave its cuts out with --exclude"));
         observation.streamCalls().forEach(call -> publishedNames.add(call.callName()));
     }
 

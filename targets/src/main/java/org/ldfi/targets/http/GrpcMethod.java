@@ -43,7 +43,8 @@ record GrpcMethod(MethodDescriptor descriptor, TypeRegistry types) {
                         .toArray(FileDescriptor[]::new);
                 filesByName.put(proto.getName(), FileDescriptor.buildFrom(proto, imports));
             }
-        } catch (IOException | DescriptorValidationException e) {
+        } catch (IOException | DescriptorValidationException | RuntimeException e) {
+            // Protobuf throws unchecked exceptions for some invalid descriptors, such as a field without a type.
             throw node.createError("cannot read the descriptor set " + file + ": " + e + remedy);
         }
         TypeRegistry.Builder types = TypeRegistry.newBuilder();

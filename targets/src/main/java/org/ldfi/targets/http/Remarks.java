@@ -88,7 +88,7 @@ final class Remarks {
 
     /** Returns a notice for each kind of message that has been seen and cannot be tested. Each prevents a pass. */
     static List<String> listGaps(TestBed bed) {
-        return bed.names.traffic.listGaps().stream()
+        return bed.names.traffic.listGaps(bed.untraced.listBackgroundCalls()).stream()
                 .map(gap -> RunNotes.GAP_PREFIX + gap)
                 .toList();
     }

@@ -206,7 +206,7 @@ final class Attempt {
                 Math.min(endNanos, nowNanos),
                 Math.min(injection.action().hasHandler ? handlerEndNanos : startNanos, nowNanos),
                 getRequest(),
-                response == null ? null : response.toMessage(),
+                response == null ? null : response.toMessage(injection.messageCount()),
                 childRecords);
     }
 

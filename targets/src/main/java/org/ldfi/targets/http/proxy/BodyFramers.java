@@ -48,6 +48,7 @@ final class BodyFramers {
         private final boolean endsAtEmptyLine;
         private boolean isLineEmpty = true;
         private boolean hasContent;
+        private char previousCharacter;
 
         LineFramer(boolean endsAtEmptyLine) {
             this.endsAtEmptyLine = endsAtEmptyLine;
@@ -59,10 +60,20 @@ final class BodyFramers {
         }
 
         @Override
+        boolean endsMessageAtEnd() {
+            return hasContent && !endsAtEmptyLine;
+        }
+
+        @Override
         boolean endFrame() {
             char character = header.charAt(0);
-            boolean endsMessage = character == '\n' && hasContent && (isLineEmpty || !endsAtEmptyLine);
-            if (character == '\n') {
+            // Server-sent events may also end their lines with a carriage return alone.
+            boolean followsLoneReturn = endsAtEmptyLine && previousCharacter == '\r' && character != '\n';
+            previousCharacter = character;
+            isLineEmpty |= followsLoneReturn;
+            boolean endsLine = character == '\n' || (character == '\r' && followsLoneReturn);
+            boolean endsMessage = endsLine && hasContent && (isLineEmpty || !endsAtEmptyLine);
+            if (endsLine) {
                 isLineEmpty = true;
                 hasContent &= !endsMessage;
             } else if (character != '\r') {

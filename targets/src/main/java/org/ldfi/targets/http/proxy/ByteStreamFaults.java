@@ -13,7 +13,7 @@ import org.ldfi.targets.http.proxy.CommandFramer.Dialect;
 import org.ldfi.targets.http.proxy.CommandNames.Command;
 
 /**
- * Makes attempts of the commands on one connection to a plain TCP service, and of what the instance delivers without a command of
+ * Makes attempts of the commands on one connection to a plain TCP service or one tunnel, and of what the instance delivers without a command of
  * the run. In a known protocol, commands depend on the caller's bytes alone. In another, each turn of the caller is one.
  */
 final class ByteStreamFaults extends ConnectionFaults {
@@ -48,6 +48,7 @@ final class ByteStreamFaults extends ConnectionFaults {
     ByteStreamFaults(InstanceProxy instance, Channel caller) {
         super(instance, caller);
         instance.standingConnections.addConnection(caller, instance.registry.getExclusiveRun() == null);
+        instance.hasWebSocket = true;
         deliveryName = InjectionPoints.formatDeliveryName(instance.route.instance());
         if (instance.route.naming().hasUnknownProtocol()) {
             framer.markUnknown();

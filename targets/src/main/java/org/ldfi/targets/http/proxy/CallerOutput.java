@@ -89,6 +89,15 @@ final class CallerOutput {
         }
     }
 
+    /** Ends the connection as {@code action} requires, once flow control has let the earlier parts pass. */
+    void endConnection(Run run, Injection.Action action) {
+        caller.flush();
+        if (!lastWrite.isDone()) {
+            discardOutput(run);
+        }
+        lastWrite.addListener(sent -> instance.endConnection(run, action, caller));
+    }
+
     private boolean isDelivering() {
         return caller.isActive() && silencingRun == null && !instance.isDown();
     }

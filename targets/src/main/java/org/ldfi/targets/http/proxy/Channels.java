@@ -4,12 +4,15 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.util.function.Consumer;
 
 /** The ways to end a TCP connection or an HTTP/2 stream. */
@@ -32,6 +35,27 @@ final class Channels {
         if (first != null) {
             first.close();
         }
+    }
+
+    /**
+     * As {@link #closeAbruptly}, but discards the peer's bytes until it closes too. A closed socket would answer them with a reset,
+     * which destroys what the peer has not read yet.
+     */
+    static void closeAfterDelivery(Channel connection) {
+        connection.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                ReferenceCountUtil.release(message);
+            }
+
+            @Override
+            public void userEventTriggered(ChannelHandlerContext context, Object event) {
+                if (event instanceof ChannelInputShutdownEvent) {
+                    context.close();
+                }
+            }
+        });
+        ((DuplexChannel) connection).shutdownOutput();
     }
 
     /** Sends a TCP reset, or RST_STREAM with {@code errorCode}. */

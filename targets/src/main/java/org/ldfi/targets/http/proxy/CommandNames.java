@@ -197,7 +197,9 @@ final class CommandNames {
         boolean isWhole = text.length() < MessageContent.SAMPLE_LENGTH / 2;
         return isWhole && (SqlStatements.isEmpty(text) || (!hasCommand && SqlStatements.isSessionSetup(text)))
                 ? null
-                : new Command(SqlStatements.readKeyword(isWhole ? text : text.substring(0, text.lastIndexOf(' ') + 1)), content);
+                : new Command(
+                        SqlStatements.readKeyword(isWhole ? text : text.substring(0, text.lastIndexOf(' ') + 1)),
+                        content);
     }
 
     private void storeStatement(String id) {

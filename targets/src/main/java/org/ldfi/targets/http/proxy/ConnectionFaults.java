@@ -82,7 +82,7 @@ abstract class ConnectionFaults implements Tunnel.Filter {
             return true;
         }
         Injection.Action action = attempt.injection.action();
-        if (action.isDrop()) {
+        if (action.isDrop() || action == Injection.Action.STALL_RESPONSE) {
             droppedAttempt = attempt;
             discardMessages(attempt.run, action == Injection.Action.DROP_REQUEST);
             return isRequest && !dropsCallerBytes;
@@ -90,10 +90,14 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         if (!isRequest && action.endsConnection()) {
             isEnding = true;
             // The earlier messages of the same packet are forwarded first.
-            instance.eventLoop.execute(() -> instance.endConnection(attempt.run, action, caller));
+            instance.eventLoop.execute(() -> endConnection(attempt.run, action));
             return false;
         }
         return true;
+    }
+
+    void endConnection(Run run, Injection.Action action) {
+        instance.endConnection(run, action, caller);
     }
 
     private void discardMessages(Run run, boolean includesCallerBytes) {

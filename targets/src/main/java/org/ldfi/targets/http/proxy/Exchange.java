@@ -35,8 +35,15 @@ final class Exchange {
     /** The HTTP2-Settings header of a request that offers an upgrade to HTTP/2. */
     String upgradeSettings = "";
 
+    /** Set once the response has begun, if a fault ends its connection. */
+    @Nullable
+    ResponseCut responseCut;
+
+    /** Set if the exchange may carry messages that its own trace context does not assign to a run. */
+    @Nullable
+    StreamFaults streamFaults;
+
     private long requestEndNanos;
-    private @Nullable ResponseCut responseCut;
 
     Exchange(HttpRequest request, Decision decision) {
         this.request = request;
@@ -70,10 +77,17 @@ final class Exchange {
         }
     }
 
-    /** Passes to {@code writer} what the caller gets of {@code part} before a crash, and returns whether that is due. */
-    boolean cutResponse(HttpResponse head, HttpObject part, Consumer<HttpObject> writer) {
-        responseCut = responseCut == null ? new ResponseCut(head, decision.injection(), writer) : responseCut;
-        return responseCut.addPart(part);
+    /** Returns what arrives of a part of the request or of the final response, and releases the rest. */
+    @Nullable
+    HttpObject filterPart(HttpObject part, boolean isFromCaller) {
+        return streamFaults == null ? part : streamFaults.filterPart(part, isFromCaller);
+    }
+
+    /** Notes that the caller has stopped reading the response. */
+    void endStream() {
+        if (streamFaults != null) {
+            streamFaults.handleCallerEnd();
+        }
     }
 
     /** Returns whether a caller that has just ended its sending side is taken to wait for the response. */

@@ -111,11 +111,20 @@ public final class GrpcClient {
         List<ByteString> messages = new ArrayList<>();
         ByteBuf bytes = Unpooled.wrappedBuffer(body.toByteArray());
         MessageFramer framer = BodyFramers.createGrpcFramer();
-        for (int startIndex = 0; framer.readMessage(bytes); startIndex = bytes.readerIndex()) {
+        int startIndex = 0;
+        // This client offers no compression, so a message with that flag is as unreadable as a truncated one.
+        for (; framer.readMessage(bytes) && bytes.getByte(startIndex) == 0; startIndex = bytes.readerIndex()) {
             int payloadIndex = startIndex + BodyFramers.GRPC_HEADER_BYTES;
             messages.add(ByteString.copyFrom(bytes.nioBuffer(payloadIndex, bytes.readerIndex() - payloadIndex)));
         }
         GrpcCode code = Statuses.findCode(message);
+        if (code == GrpcCode.OK && startIndex < bytes.writerIndex()) {
+            return new Response(
+                    GrpcCode.INTERNAL.status,
+                    GrpcCode.INTERNAL.name(),
+                    "a message is truncated or compressed",
+                    messages);
+        }
         return new Response(code.status, code.name(), decodeDescription(message.getTrailer("grpc-message")), messages);
     }
 

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -15,8 +16,10 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2ResetFrame;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes its channel, which channelInactive handles.
 final class HttpRelay extends ChannelInboundHandlerAdapter {
     private static final String HTTP2_SETTINGS = "HTTP2-Settings";
+    private static final Pattern NON_ASCII = Pattern.compile("\\P{ASCII}");
     private static final byte[] NO_BODY = new byte[0];
     /** Well above the gaps within an upload on loopback, and below the timeouts that callers commonly have. */
     private static final long BODY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -125,6 +129,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         forwardRequests();
         backlog.releaseParts();
         if (exchange != null) {
+            exchange.endStream();
             boolean isReset = isStream && caller.parent().hasAttr(InstanceProxy.IS_RESET);
             exchange.updateAttempt(isReset ? Attempt::recordDisconnect : Attempt::recordGaveUp);
             if (exchange.action != Injection.Action.DELAY_REQUEST) {
@@ -183,6 +188,7 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
     /** The caller has stopped waiting for {@code previous}, so a response that was held back may now arrive. */
     void abandonExchange(Exchange previous) {
         previous.updateAttempt(Attempt::recordGaveUp);
+        previous.endStream();
         releaseHeld();
     }
 
@@ -205,10 +211,11 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         }
         if (!isStream) {
             // Netty decodes the request target as ISO 8859-1, but encodes it as UTF-8.
-            request.setUri(new String(request.uri().getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8));
+            request.setUri(decodeTarget(request.uri()));
         }
         Exchange current = new Exchange(request, instance.registry.decideRequest(instance.route, request, body));
         exchange = current;
+        current.streamFaults = StreamFaults.watchExchange(this, current);
         if (request.headers().contains(HTTP2_SETTINGS)) {
             // After an upgrade the instance's peer is the proxy, whose settings differ from the caller's.
             current.upgradeSettings = request.headers().get(HTTP2_SETTINGS);
@@ -226,6 +233,16 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
             output.endOutput(caller::close, () -> current.updateAttempt(Attempt::recordDelivery));
         }
         return true;
+    }
+
+    /** Returns the text whose UTF-8 is the bytes of {@code target}. If there is none, those above ASCII are percent-encoded. */
+    private static String decodeTarget(String target) {
+        ByteString bytes = ByteString.copyFrom(target, StandardCharsets.ISO_8859_1);
+        return bytes.isValidUtf8()
+                ? bytes.toStringUtf8()
+                : NON_ASCII
+                        .matcher(target)
+                        .replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.ISO_8859_1));
     }
 
     /**
@@ -255,7 +272,10 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
         HttpObject part = backlog.parts.remove();
         current.recordRequestPart(part);
         if (isForwarded) {
-            upstream.write(part);
+            HttpObject arrivingPart = current.filterPart(part, true);
+            if (arrivingPart != null) {
+                upstream.write(arrivingPart);
+            }
         } else {
             ReferenceCountUtil.release(part);
         }

@@ -4,11 +4,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.Http2Error;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the injections of one {@link HttpRelay} to what its caller receives. */
@@ -75,12 +78,37 @@ final class Injector {
         }
     }
 
+    /** Passes on what the caller gets of {@code part} before its connection ends, and ends it when that is due. */
+    void cutResponse(Exchange exchange, HttpResponse head, HttpObject part) {
+        if (exchange.responseCut == null) {
+            exchange.responseCut = new ResponseCut(
+                    head, exchange.decision.injection(), start -> relay.output.writePart(start, () -> {}));
+        }
+        ResponseCut cut = exchange.responseCut;
+        exchange.isResponseEnded = cut.addPart(part);
+        relay.caller.flush();
+        endConnectionIfInjected(exchange);
+        if (!exchange.isResponseEnded
+                && (cut.holdsWholeMessage() || (exchange.streamFaults != null && exchange.streamFaults.isStanding()))) {
+            // The second message may depend on the caller's answer to the first, or on a later event.
+            Runnable cutter = () -> {
+                if (!exchange.isResponseEnded) {
+                    exchange.isResponseEnded = true;
+                    cut.releaseMessage();
+                    endConnectionIfInjected(exchange);
+                }
+            };
+            relay.instance.eventLoop.schedule(
+                    cutter, exchange.isRequestEnded ? ResponseCut.MAX_HOLD_MS : 0, TimeUnit.MILLISECONDS);
+        }
+    }
+
     /** Crashes the instance or resets the connection, if that is the injection of {@code exchange} and it is due. */
     void endConnectionIfInjected(Exchange exchange) {
         Run run = exchange.decision.run();
         if (exchange.action.endsConnection() && exchange.isResponseEnded && run != null) {
             exchange.updateAttempt(Attempt::recordDisconnect);
-            relay.instance.endConnection(run, exchange.action, relay.caller);
+            relay.output.endConnection(run, exchange.action);
         }
     }
 

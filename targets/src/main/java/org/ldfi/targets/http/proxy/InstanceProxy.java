@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -40,13 +41,19 @@ final class InstanceProxy {
     final EventLoop eventLoop;
 
     final StandingConnections standingConnections;
-    /** Whether a caller has opened a WebSocket, whose messages carry no trace id. */
+    /** Whether a caller has opened a WebSocket or another tunnel, whose messages carry no trace id. */
     volatile boolean hasWebSocket;
+
+    /** How many open calls have preceded all requests, and may yet prove to be standing. */
+    final AtomicInteger undecidedCallCount = new AtomicInteger();
 
     final Map<String, ByteStreamFaults.Reply> repliesByPoll = new HashMap<>();
 
     private final Listener listener;
     private final Set<Channel> callers = new HashSet<>();
+    /** The HTTP/2 connections whose last bytes must arrive although the instance crashes. */
+    private final Set<Channel> cutCallers = new HashSet<>();
+
     private CompletableFuture<Void> lastTransition = CompletableFuture.completedFuture(null);
     private final List<Channel> parkedCallers = new ArrayList<>();
     private volatile boolean isReady = true;
@@ -95,8 +102,8 @@ final class InstanceProxy {
 
     /** Ends the connection of {@code caller}, which has no whole response, by a reset or by a crash for {@code run}. */
     void endConnection(Run run, Injection.Action action, Channel caller) {
+        Channel connection = caller instanceof Http2StreamChannel ? caller.parent() : caller;
         if (action == Injection.Action.RESET_CONNECTION) {
-            Channel connection = caller instanceof Http2StreamChannel ? caller.parent() : caller;
             connection.attr(IS_RESET).set(true);
             connection.flush();
             Channels.reset(connection, 0);
@@ -106,6 +113,10 @@ final class InstanceProxy {
         // The lock keeps the run from being removed between the test and the crash, which would then never be undone.
         synchronized (registry) {
             if (run.equals(registry.getExclusiveRun())) {
+                if (caller instanceof Http2StreamChannel) {
+                    cutCallers.add(connection);
+                    run.addConnectionCloser(() -> Channels.closeAbruptly(connection));
+                }
                 setCrashed(true);
                 return;
             }
@@ -150,7 +161,14 @@ final class InstanceProxy {
         }
         CompletableFuture<Void> noticed = new CompletableFuture<>();
         long delayMs = callers.isEmpty() ? 0 : CLOSE_NOTICE_MS;
-        List.copyOf(callers).forEach(Channels::closeAbruptly);
+        for (Channel caller : List.copyOf(callers)) {
+            if (cutCallers.contains(caller)) {
+                Channels.closeAfterDelivery(caller);
+            } else {
+                Channels.closeAbruptly(caller);
+            }
+        }
+        cutCallers.clear();
         eventLoop.schedule(() -> noticed.complete(null), delayMs, TimeUnit.MILLISECONDS);
         return noticed;
     }

@@ -1,7 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
 import com.google.protobuf.ByteString;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -23,6 +22,8 @@ import org.ldfi.model.FaultKind;
  * @param headers in their order; those of HTTP/2 include the pseudo-headers
  * @param body at most the first MiB
  * @param isComplete whether the message has ended and {@code body} holds all of it
+ * @param messageCount the messages in the whole body, up to {@link #MAX_COUNTED_MESSAGES}. A body that is no stream is one
+ *     message, unless it is too short to be cut
  */
 public record Message(
         String method,
@@ -31,12 +32,13 @@ public record Message(
         List<Map.Entry<String, String>> headers,
         ByteString body,
         List<Map.Entry<String, String>> trailers,
-        boolean isComplete) {
-    /** The fewest messages of a stream that a campaign does not cut after each of its messages but the last. */
-    public static final int MAX_COUNTED_MESSAGES = FaultKind.MAX_CUT_MESSAGE_COUNT + 2;
+        boolean isComplete,
+        int messageCount) {
+    /** A campaign cuts no stream after more messages than a stream of this length allows. */
+    static final int MAX_COUNTED_MESSAGES = FaultKind.MAX_CUT_MESSAGE_COUNT + 1;
 
     /** Stands for a command to a plain TCP service, which has no messages. */
-    static final Message NONE = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false);
+    static final Message NONE = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false, 0);
 
     /** Returns the first value of the header {@code name}, or an empty string. */
     public String getHeader(String name) {
@@ -53,20 +55,6 @@ public record Message(
                 .map(Map.Entry::getValue)
                 .findFirst()
                 .orElse("");
-    }
-
-    /** Returns the number of messages in the body, up to {@link #MAX_COUNTED_MESSAGES}.
-     * One that is no stream is one message, unless it is too short to be cut. */
-    public int countMessages() {
-        MessageFramer framer = BodyFramers.createFramer(createHeaders(headers));
-        int messageCount = 0;
-        if (framer != null) {
-            ByteBuf bytes = Unpooled.wrappedBuffer(body.asReadOnlyByteBuffer());
-            while (messageCount < MAX_COUNTED_MESSAGES && framer.readMessage(bytes)) {
-                messageCount++;
-            }
-        }
-        return body.size() < 2 ? 0 : Math.max(1, messageCount);
     }
 
     /** Returns this response as one part that a channel can write. */

@@ -27,6 +27,11 @@ abstract class MessageFramer {
         return true;
     }
 
+    /** Returns whether the end of the stream would now complete a message. */
+    boolean endsMessageAtEnd() {
+        return false;
+    }
+
     /** Consumes {@code bytes} up to the end of the current message, and returns whether they hold that end. */
     final boolean readMessage(ByteBuf bytes) {
         while (bytes.isReadable()) {

@@ -107,7 +107,8 @@ final class ProtocolDetector {
             boolean isTls = sample.charAt(0) == TLS_HANDSHAKE;
             instance.registry.recordProblem(
                     isTls ? ProxyProblem.ofUnexpectedTls(name) : ProxyProblem.ofUnknownProtocol(name));
-            installTunnel();
+            // The problem is disregarded if the service also speaks HTTP on this port.
+            installHandlers(() -> Tunnel.connectChannels(caller, upstream, new ByteStreamFaults(instance, caller)));
         }
     }
 

@@ -23,8 +23,13 @@ final class ResponseCut {
     /** The {@link Injection#messageCount} of a cut in the middle of the body, or of its first message. */
     static final int HALF = 0;
 
-    /** Bounds the bytes that are held back. A cut that would come later comes here. */
-    private static final int MAX_HELD_BYTES = 1 << 16;
+    /** How long a whole first message is held back for the end of its response, which a unary call sends at once. */
+    static final long MAX_HOLD_MS = 100;
+
+    /** A longer body or message is halved as if it ended here. */
+    private static final int MAX_HALVED_BYTES = 1 << 16;
+    /** Bounds the first message that is held back. A cut that would come later comes here. */
+    private static final int MAX_HELD_BYTES = 64 << 20;
     /** A pause between two parts of a body that is longer than a delay on loopback. */
     private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -59,6 +64,15 @@ final class ResponseCut {
         return (cutsAfterMessages() ? forwardMessages(bytes) : holdBytes(bytes, isEnd)) || isEnd;
     }
 
+    boolean holdsWholeMessage() {
+        return firstMessageBytes > 0;
+    }
+
+    /** Passes the first message on, after which the connection must end. */
+    void releaseMessage() {
+        writeStart(heldBytes.size());
+    }
+
     private boolean cutsAfterMessages() {
         return injection.action() == Injection.Action.CUT_RESPONSE && injection.messageCount() != HALF;
     }
@@ -90,7 +104,8 @@ final class ResponseCut {
         }
         int startBytes = (int) Math.min(heldBytes.size(), firstMessageBytes > 0 ? firstMessageBytes : bodyByteCount);
         if (injection.action() == Injection.Action.CUT_RESPONSE) {
-            return (isEnd || firstMessageBytes > 0 || startBytes == MAX_HELD_BYTES) && writeStart(startBytes / 2);
+            return (isEnd || firstMessageBytes > 0 || startBytes >= MAX_HALVED_BYTES)
+                    && writeStart(Math.min(startBytes, MAX_HALVED_BYTES) / 2);
         }
         // The handler of a stream may never end, so crash-during and reset act when its second message begins.
         return firstMessageBytes > 0 && bodyByteCount > firstMessageBytes && writeStart(startBytes);

@@ -104,6 +104,9 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
             onDelivery = () -> current.updateAttempt(Attempt::recordDelivery);
             relay.injector.endConnectionIfInjected(current);
         }
+        if (current != null && current.streamFaults != null && current.streamFaults.isSilenced()) {
+            return;
+        }
         if (!relay.isStream) {
             output.endOutput(() -> closeConnection(current), onDelivery);
         } else if (isCutOff || resetCode != null) {
@@ -151,7 +154,18 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
         }
         relay.injector.prepareOutput(current);
         current.recordResponsePart(part);
+        HttpObject arrivingPart = current.filterPart(part, false);
+        if (arrivingPart != null) {
+            forwardFinalPart(current, head, arrivingPart, isUpgrade);
+        }
+    }
+
+    private void forwardFinalPart(Exchange current, HttpResponse head, HttpObject part, boolean isUpgrade) {
+        boolean isEnd = part instanceof LastHttpContent;
         Attempt attempt = current.decision.attempt();
+        if (part instanceof HttpResponse && attempt != null && BodyFramers.createFramer(head.headers()) != null) {
+            StreamFaults.watchOpenStream(relay.instance, current, attempt);
+        }
         if (part instanceof HttpResponse
                 && attempt != null
                 && attempt.position.path().isEmpty()
@@ -162,10 +176,8 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
             head.headers().set(HttpHeaderNames.CONNECTION, "close");
         }
         if (current.action.endsConnection()) {
-            current.isResponseEnded = current.cutResponse(head, part, start -> output.writePart(start, () -> {}));
+            relay.injector.cutResponse(current, head, part);
             ReferenceCountUtil.release(part);
-            caller.flush();
-            relay.injector.endConnectionIfInjected(current);
             return;
         }
         Run run = current.decision.run();
@@ -182,7 +194,7 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
         if (isEnd && isUpgrade && output.isTransparent()) {
             Tunnel.Filter filter = WebSocketFaults.isWebSocketUpgrade(head)
                     ? new WebSocketFaults(relay.instance, caller, attempt == null)
-                    : Tunnel.Filter.NONE;
+                    : new ByteStreamFaults(relay.instance, caller);
             replaceHandlers(() -> Tunnel.connectChannels(caller, relay.upstream, filter));
         } else if (isEnd) {
             relay.forwardRequests();

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Fault;
@@ -150,7 +151,7 @@ public final class Run {
         attempt.recordHandlerEnd(Results.OK);
         if (attempt.injection.action() == Injection.Action.FORWARD) {
             attempt.recordDelivery();
-        } else if (!attempt.injection.action().isDrop()) {
+        } else if (attempt.injection.action().endsConnection()) {
             attempt.recordDisconnect();
         }
         return attempt;
@@ -187,6 +188,13 @@ public final class Run {
         attemptsById.put(attempt.id, attempt);
         siblings.add(attempt);
         return attempt;
+    }
+
+    /** Returns the trace ids that the instances which have crashed in mid-run got, if they were tagged. */
+    synchronized Set<String> listCrashedTraceIds() {
+        return crashedInstances.stream()
+                .map(instance -> TraceContext.tagTraceId(getTraceId(), instance))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Records that {@code instance} has crashed in mid-run, which ends all that it was serving. */
@@ -233,6 +241,10 @@ public final class Run {
             }
         }
         return isEndedById;
+    }
+
+    synchronized boolean hasOpenStep() {
+        return log.clientAttempts.stream().anyMatch(Attempt::isOpen);
     }
 
     synchronized boolean hasWorkingHandler() {

@@ -20,6 +20,12 @@ public record RunPlan(FaultSet faults, boolean isExclusive) {
                 || faults.contains(new Fault(FaultKind.OUTAGE, SpanNames.getServiceName(instance)));
     }
 
+    boolean hasMidRunCrash() {
+        return faults.faults().stream()
+                .anyMatch(fault ->
+                        fault.kind() == FaultKind.CRASH_DURING || fault.kind() == FaultKind.CRASH_MID_RESPONSE);
+    }
+
     /** Returns the faults that apply to the attempt at {@code position}, including those that another one masks. */
     List<Fault> findFaults(Attempt.Position position) {
         return faults.faults().stream()

@@ -40,14 +40,22 @@ public final class RunRegistry {
     private final List<LateCall> lateCalls = new ArrayList<>();
     private final Set<String> recoveredRunIds = new HashSet<>();
     private final Map<MessageContent, IdleCommand> idleCommandsByContent = new LinkedHashMap<>();
+    private final Map<String, Long> standingCountsByCall = new HashMap<>();
     private final AbortedHandshakes abortedHandshakes = new AbortedHandshakes();
     private final List<Runnable> beginListeners = new CopyOnWriteArrayList<>();
     private @Nullable Run exclusiveRun;
     private long outsideCommandCount;
+    private boolean hasServedRequest;
+    private boolean hasServedFaults;
     private boolean hasRecoveryCall;
 
     private record RemovedRun(
-            String id, FaultSet faults, long lastEventNanos, boolean wasIdle, Map<String, Boolean> isEndedByParentId) {}
+            String id,
+            FaultSet faults,
+            long lastEventNanos,
+            boolean wasIdle,
+            Map<String, Boolean> isEndedByParentId,
+            Set<String> crashedTraceIds) {}
 
     /** Returns whether a run under {@code faults} has effects, or makes calls, that carry no trace id. */
     public boolean requiresExclusiveRun(FaultSet faults) {
@@ -56,10 +64,13 @@ public final class RunRegistry {
                 || hasUntracedMessages();
     }
 
-    /** Returns whether the system has a plain TCP service or has opened a WebSocket, whose messages carry no trace id. */
+    /** Returns whether the system has a plain TCP service, a WebSocket or a call that may be standing, whose messages carry no trace id. */
     public boolean hasUntracedMessages() {
         return instances.stream()
-                .anyMatch(instance -> instance.route.protocol() == Protocol.TCP || instance.hasWebSocket);
+                .anyMatch(instance -> instance.route.protocol() == Protocol.TCP
+                        || instance.hasWebSocket
+                        || instance.undecidedCallCount.get() > 0
+                        || instance.route.naming().getTraffic().hasStandingCalls());
     }
 
     /**
@@ -106,7 +117,12 @@ public final class RunRegistry {
             String key = TraceContext.toKey(run.getTraceId());
             if (runsByKey.remove(key, run)) {
                 RemovedRun removed = new RemovedRun(
-                        run.getId(), run.plan.faults(), run.getLastEventNanos(), run.isIdle(), run.classifyParents());
+                        run.getId(),
+                        run.plan.faults(),
+                        run.getLastEventNanos(),
+                        run.isIdle(),
+                        run.classifyParents(),
+                        run.listCrashedTraceIds());
                 rememberTrace(removedRuns, key, removed);
             }
             if (run.equals(exclusiveRun)) {
@@ -132,6 +148,29 @@ public final class RunRegistry {
                 .filter(instance -> (instance.route.protocol() == Protocol.TCP) == isTcp)
                 .map(instance -> instance.setCrashed(false));
         awaitAll(Stream.concat(barrier, recoveries));
+    }
+
+    /** Records that the whole system starts anew, so that what it sends before the next request is its own traffic. */
+    public synchronized void recordSystemStart() {
+        hasServedRequest = false;
+        hasServedFaults = false;
+    }
+
+    synchronized boolean hasServedRequest() {
+        return hasServedRequest;
+    }
+
+    synchronized boolean hasServedFaults() {
+        return hasServedFaults;
+    }
+
+    synchronized void recordStandingCall(String callName) {
+        standingCountsByCall.merge(callName, 1L, Long::sum);
+    }
+
+    /** Returns how often the standing call {@code callName} has been opened. */
+    synchronized long getStandingCallCount(String callName) {
+        return standingCountsByCall.getOrDefault(callName, 0L);
     }
 
     /** Returns the late calls since the last poll. */
@@ -258,16 +297,28 @@ public final class RunRegistry {
                 List<String> parentIds = runContexts.stream()
                         .flatMap(TraceContext::listParentIds)
                         .toList();
+                Set<String> crashedTraceIds = run.listCrashedTraceIds();
+                if (runContexts.stream().map(TraceContext::traceId).anyMatch(crashedTraceIds::contains)) {
+                    return Decision.REJECT;
+                }
+                hasServedRequest = true;
+                hasServedFaults |= run.plan.faults().size() > 0;
                 Decision decision = run.decideRequest(parentIds, callName.get(), route.instance(), request);
                 Attempt attempt = decision.attempt();
                 if (attempt != null) {
-                    runContexts.forEach(parent -> parent.format().writeChild(request.headers(), parent, attempt.id));
+                    writeChildContexts(route.naming().getTraffic(), request, runContexts, attempt);
                 }
                 return decision;
             }
         }
-        for (TraceContext context : contexts) {
+        // A subscription reconnects with the context of the request that first opened it.
+        TrafficProfile traffic = route.naming().getTraffic();
+        boolean isStanding = traffic.hasStandingCalls() && traffic.isStanding(callName.get());
+        for (TraceContext context : isStanding ? List.<TraceContext>of() : contexts) {
             RemovedRun run = removedRuns.get(context.getKey());
+            if (run != null && run.crashedTraceIds().contains(context.traceId())) {
+                return Decision.REJECT;
+            }
             if (run != null
                     && context.listParentIds()
                             .map(run.isEndedByParentId()::get)
@@ -291,23 +342,42 @@ public final class RunRegistry {
                 return Decision.REJECT;
             }
         }
-        // The messages of a WebSocket get their faults whether or not its handshake belongs to a run.
-        if (!runsByKey.isEmpty()
-                && !WebSocketFaults.isWebSocketUpgrade(request)
+        // The messages of a WebSocket or a standing call get their faults whether or not its handshake belongs to a
+        // run.
+        String untracedName = null;
+        if (!WebSocketFaults.isWebSocketUpgrade(request)
                 && contexts.stream().noneMatch(context -> outsideTraces.containsKey(context.getKey()))) {
-            if (route.naming().isIgnored(request.method().name(), request.uri())) {
+            if (!route.naming().isIgnored(request.method().name(), request.uri())) {
+                untracedName = callName.get();
+            } else if (!runsByKey.isEmpty()) {
                 route.naming().recordBypass(request.method().name(), request.uri());
-            } else {
-                // Any active run may have lost its context.
-                runsByKey.values().forEach(run -> run.recordUntracedCall(callName.get()));
             }
+        }
+        if (untracedName != null && !isStanding) {
+            // Any active run may have lost its context.
+            runsByKey.values().forEach(run -> run.recordUntracedCall(callName.get()));
         }
         if (route.naming().isEntry()) {
             contexts.forEach(context -> rememberTrace(outsideTraces, context.getKey(), true));
         }
         return exclusiveRun != null && exclusiveRun.plan.faults().contains(new Fault(FaultKind.HANG, route.instance()))
                 ? new Decision(Injection.of(Injection.Action.DROP_REQUEST), null, exclusiveRun)
-                : Decision.PASS_THROUGH;
+                : new Decision(Injection.NONE, null, null, untracedName);
+    }
+
+    /** Some tracers pass on nothing but the trace id. Then only that can tell the calls of a crashed instance from the others. */
+    private static void writeChildContexts(
+            TrafficProfile traffic, HttpRequest request, List<TraceContext> contexts, Attempt attempt) {
+        Attempt.Position position = attempt.position;
+        boolean isCall = !position.path().isEmpty();
+        if (isCall && position.callerInstance() == null) {
+            traffic.hasUnknownCaller = true;
+        }
+        boolean needsTag = isCall && traffic.hasUnknownCaller && attempt.run.plan.hasMidRunCrash();
+        for (TraceContext parent : contexts) {
+            parent.format()
+                    .writeChild(request.headers(), needsTag ? parent.withTag(position.instance()) : parent, attempt.id);
+        }
     }
 
     private static <T> void rememberTrace(Map<String, T> traces, String key, T value) {

@@ -1,6 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.channel.Channel;
+import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,9 +17,13 @@ final class StandingConnections {
     /** The time for a caller to finish its handshake on loopback, once it has connected. */
     private static final long HANDSHAKE_MS = 20;
 
+    /** The pause that ends the messages with which an application opens a WebSocket or a stream. */
+    static final long QUIET_MS = 250;
+
     /** How many connections callers keep. All copies share it, so that it also holds for the first run on a new one. */
     private final AtomicInteger expectedCount;
 
+    private volatile long quietEndNanos = System.nanoTime();
     private int openCount;
     private int standingCount;
     /**
@@ -32,9 +37,18 @@ final class StandingConnections {
     }
 
     /** Adds {@code caller}. {@code isStanding} says whether it was opened for no request of a run. */
-    synchronized void addConnection(Channel caller, boolean isStanding) {
+    void addConnection(Channel caller, boolean isStanding) {
+        addConnection(caller.closeFuture(), isStanding);
+    }
+
+    synchronized void addConnection(Future<?> closeFuture, boolean isStanding) {
         changeCounts(1, isStanding);
-        caller.closeFuture().addListener(closed -> changeCounts(-1, isStanding));
+        closeFuture.addListener(closed -> changeCounts(-1, isStanding));
+    }
+
+    /** Records a message that opens a connection. The next run must not take those that follow it for its own. */
+    void recordHandshake() {
+        quietEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(QUIET_MS);
     }
 
     private synchronized void changeCounts(int change, boolean isStanding) {
@@ -48,6 +62,10 @@ final class StandingConnections {
         try {
             if (awaitExpectedCount()) {
                 Thread.sleep(HANDSHAKE_MS);
+            }
+            long deadlineNanos = System.nanoTime() + RECONNECTION_TIMEOUT.toNanos();
+            while (quietEndNanos - System.nanoTime() > 0 && deadlineNanos - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.sleep(quietEndNanos - System.nanoTime());
             }
         } catch (InterruptedException e) {
             // The run ends at its next wait.

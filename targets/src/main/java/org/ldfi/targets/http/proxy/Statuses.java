@@ -48,12 +48,12 @@ final class Statuses {
                     Map.entry("content-type", GRPC_CONTENT_TYPE),
                     Map.entry(GRPC_STATUS, Integer.toString(code)),
                     Map.entry("grpc-message", reason));
-            return new Message("", "", 200, headers, ByteString.EMPTY, List.of(), true);
+            return new Message("", "", 200, headers, ByteString.EMPTY, List.of(), true, 0);
         }
         ByteString body = ByteString.copyFromUtf8(reason + "\n");
         List<Map.Entry<String, String>> headers = List.of(
                 Map.entry("content-type", "text/plain"), Map.entry("content-length", Integer.toString(body.size())));
         boolean isHead = request.method().equals("HEAD");
-        return new Message("", "", status, headers, isHead ? ByteString.EMPTY : body, List.of(), true);
+        return new Message("", "", status, headers, isHead ? ByteString.EMPTY : body, List.of(), true, isHead ? 0 : 1);
     }
 }

@@ -1,10 +1,12 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
@@ -33,6 +35,20 @@ record TraceContext(TraceFormat format, String traceId, String spanId, String an
     /** Returns the lower 64 bits of {@code traceId}, which are all that older tracers keep. */
     static String toKey(String traceId) {
         return traceId.substring(Math.max(0, traceId.length() - KEY_LENGTH));
+    }
+
+    /** Returns {@code traceId} with upper 64 bits that stand for {@code instance}. */
+    static String tagTraceId(String traceId, String instance) {
+        long tag = UUID.nameUUIDFromBytes(instance.getBytes(StandardCharsets.UTF_8))
+                .getMostSignificantBits();
+        return HexFormat.of().toHexDigits(tag | Long.MIN_VALUE) + toKey(traceId);
+    }
+
+    /** Returns the context whose trace id tells, in the calls that {@code instance} makes with it, who made them. */
+    TraceContext withTag(String instance) {
+        return traceId.length() <= KEY_LENGTH
+                ? this
+                : new TraceContext(format, tagTraceId(traceId, instance), spanId, ancestorId, flags);
     }
 
     String getKey() {

@@ -68,6 +68,9 @@ enum TraceFormat {
 
         @Override
         void writeChild(HttpHeaders headers, TraceContext parent, String childId) {
+            if (!parent.traceId().equals(headers.get(B3_TRACE_ID))) {
+                headers.set(B3_TRACE_ID, parent.traceId());
+            }
             headers.set(B3_SPAN_ID, childId);
             if (!parent.spanId().isEmpty()) {
                 headers.set(B3_PARENT_ID, parent.spanId());

@@ -8,8 +8,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** What the proxies of all copies have learned about the messages that carry no trace id. Thread-safe. */
 public final class TrafficProfile {
@@ -21,6 +23,47 @@ public final class TrafficProfile {
     private final Set<String> varyingTexts = ConcurrentHashMap.newKeySet();
 
     private final Set<String> gaps = new ConcurrentSkipListSet<>();
+    /** Whether callers keep a call open between requests, for each call that has once stayed open. */
+    private final Map<String, Boolean> isStandingByCall = new ConcurrentHashMap<>();
+
+    private final Consumer<String> changeListener;
+
+    final BackgroundBodies bodies = new BackgroundBodies();
+
+    /** Whether the trace context of some call has not identified its enclosing attempt. */
+    volatile boolean hasUnknownCaller;
+
+    /** {@code changeListener} receives the name of each call that starts or stops counting as standing. It must not block. */
+    public TrafficProfile(Consumer<String> changeListener) {
+        this.changeListener = changeListener;
+    }
+
+    /** Returns whether {@code callName} is a <em>standing</em> call: a subscription, a shared stream or a long poll. */
+    boolean isStanding(String callName) {
+        return isStandingByCall.getOrDefault(callName, false);
+    }
+
+    public boolean hasStandingCalls() {
+        return isStandingByCall.containsValue(true);
+    }
+
+    void markStanding(String callName) {
+        if (isStandingByCall.putIfAbsent(callName, true) == null) {
+            changeListener.accept(callName);
+        }
+    }
+
+    /** Records that {@code callName} was only slow. That is final. */
+    void refuteStanding(String callName) {
+        if (isStandingByCall.replace(callName, true, false)) {
+            changeListener.accept(callName);
+        }
+    }
+
+    /** Adds a sentence that names a message which cannot be tested, and the remedy. */
+    public void addGap(String description) {
+        gaps.add(description);
+    }
 
     /** Returns whether a system without requests keeps sending {@code content}. */
     boolean isBackground(MessageContent content) {
@@ -64,8 +107,13 @@ public final class TrafficProfile {
         }
     }
 
-    /** Returns, for each kind of message that has been seen and cannot be tested, its name and the remedy. */
-    public List<String> listGaps() {
-        return List.copyOf(gaps);
+    /** Returns the gaps so far. {@code backgroundCalls} are the HTTP calls that runs disregard. */
+    public List<String> listGaps(List<String> backgroundCalls) {
+        Stream<String> bodyGaps = backgroundCalls.stream()
+                .filter(callName -> !isStanding(callName) && bodies.hasOtherBody(callName))
+                .map(callName -> callName
+                        + " also arrives without any request, but requests change its body or its response, and it got no faults."
+                        + " Pass the trace context on to it, or list its path under 'ignore'");
+        return Stream.concat(gaps.stream(), bodyGaps).toList();
     }
 }

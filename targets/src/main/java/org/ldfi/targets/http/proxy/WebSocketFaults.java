@@ -5,18 +5,32 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMessage;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 
 /** Makes each data message of a WebSocket an attempt. The protocol does not pair requests with replies, so neither does this. */
 final class WebSocketFaults extends ConnectionFaults {
+    /** Later messages are no part of the handshake of an application's protocol, such as Socket.IO. */
+    private static final long MAX_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final long startNanos = System.nanoTime();
+    private final boolean isStanding;
     private final WebSocketFramer callerFramer = new WebSocketFramer();
     private final WebSocketFramer instanceFramer = new WebSocketFramer();
 
     WebSocketFaults(InstanceProxy instance, Channel caller, boolean isStanding) {
         super(instance, caller);
+        this.isStanding = isStanding;
+        recordHandshake();
         instance.standingConnections.addConnection(caller, isStanding);
         instance.hasWebSocket = true;
+    }
+
+    private void recordHandshake() {
+        if (isStanding && System.nanoTime() - startNanos < MAX_HANDSHAKE_NANOS) {
+            instance.standingConnections.recordHandshake();
+        }
     }
 
     static boolean isWebSocketUpgrade(HttpMessage head) {
@@ -25,6 +39,9 @@ final class WebSocketFaults extends ConnectionFaults {
 
     @Override
     int readBytes(ByteBuf bytes, boolean isFromCaller, @Nullable Run run) {
+        if (run == null) {
+            recordHandshake();
+        }
         WebSocketFramer framer = isFromCaller ? callerFramer : instanceFramer;
         String callName = InjectionPoints.formatWebSocketName(instance.route.instance(), isFromCaller);
         for (int startIndex = 0; framer.readMessage(bytes); startIndex = bytes.readerIndex()) {

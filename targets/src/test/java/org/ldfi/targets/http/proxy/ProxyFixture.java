@@ -36,7 +36,7 @@ final class ProxyFixture implements AfterEachCallback {
 
     final RunRegistry registry = new RunRegistry();
     final ProxyServer proxies = new ProxyServer(registry);
-    final TrafficProfile traffic = new TrafficProfile();
+    final TrafficProfile traffic = new TrafficProfile(callName -> {});
     Run run;
 
     /** The headers that the entry handler has received. */

@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 /** Names a call by its service and its target, such as {@code store.key} for {@code /key}. */
 record TargetNaming(String service, TrafficProfile traffic) implements CallNaming {
     TargetNaming(String service) {
-        this(service, new TrafficProfile());
+        this(service, new TrafficProfile(callName -> {}));
     }
 
     @Override
