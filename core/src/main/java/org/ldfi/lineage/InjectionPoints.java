@@ -28,6 +28,11 @@ public final class InjectionPoints {
 
     private static final String MESSAGES_GROUP_PREFIX = "(messages) ";
 
+    /** The {@code group} of the root of a run on real services, whose attempts are named by the proxies. */
+    public static final String PROXIED_GROUP = "(proxied)";
+
+    private static final Set<FaultKind> INSTANCE_KINDS = Set.of(FaultKind.CRASH, FaultKind.HANG, FaultKind.OUTAGE);
+
     private record Visit(
             TraceNode node, String pathPrefix, @Nullable String instance) {}
 
@@ -48,6 +53,7 @@ public final class InjectionPoints {
 
     /** Calls {@code visitor} with each attempt under {@code root} and each of its points, in breadth-first order. */
     public static void visitPoints(TraceNode root, Collection<FaultKind> kinds, BiConsumer<TraceNode, Fault> visitor) {
+        boolean isProxied = PROXIED_GROUP.equals(root.getGroup());
         Deque<Visit> queue = new ArrayDeque<>();
         queue.add(new Visit(root, "", null));
         while (!queue.isEmpty()) {
@@ -57,8 +63,14 @@ public final class InjectionPoints {
             if (visit.node().getKind() instanceof SpanKind.Rpc rpc) {
                 String path = pathPrefix + visit.node().getName();
                 for (FaultKind kind : kinds) {
-                    visitSubjects(
-                            kind, visit, rpc, path, subject -> visitor.accept(visit.node(), new Fault(kind, subject)));
+                    if (!isProxied || offersKind(visit.node().getName(), rpc.instance(), kind)) {
+                        visitSubjects(
+                                kind,
+                                visit,
+                                rpc,
+                                path,
+                                subject -> visitor.accept(visit.node(), new Fault(kind, subject)));
+                    }
                 }
                 pathPrefix = path + "/";
                 instance = rpc.instance();
@@ -73,31 +85,12 @@ public final class InjectionPoints {
             FaultKind kind, Visit attempt, SpanKind.Rpc rpc, String path, Consumer<String> visitor) {
         switch (kind) {
             case CRASH, HANG -> visitor.accept(rpc.instance());
-            case DROP_REQUEST -> {
-                if (!isOneWayMessage(attempt.node(), rpc, false)) {
-                    visitor.accept(path);
-                }
-            }
-            case DROP_RESPONSE, RESET -> {
-                if (!isOneWayMessage(attempt.node(), rpc, true)
-                        && !(kind == FaultKind.DROP_RESPONSE && isStreamMessage(attempt.node(), rpc, false))) {
-                    visitor.accept(path);
-                }
-            }
-            case ERROR, DELAY_REQUEST, DELAY_RESPONSE, STALL_RESPONSE -> {
-                if (!isByteStream(attempt.node(), rpc)
-                        || (kind == FaultKind.STALL_RESPONSE && isStreamMessage(attempt.node(), rpc, false))) {
-                    visitor.accept(path);
-                }
-            }
+            case DROP_REQUEST, DROP_RESPONSE, RESET, ERROR, DELAY_REQUEST, DELAY_RESPONSE, STALL_RESPONSE ->
+                visitor.accept(path);
             case CRASH_MID_RESPONSE ->
                 attempt.node().getChildren().forEach(handler -> visitCuts(handler, path, visitor));
-            case STATUS -> {
-                if (!isByteStream(attempt.node(), rpc)) {
-                    FaultKind.OFFERED_STATUSES.forEach(
-                            status -> visitor.accept(path + FaultKind.STEP_SEPARATOR + status));
-                }
-            }
+            case STATUS ->
+                FaultKind.OFFERED_STATUSES.forEach(status -> visitor.accept(path + FaultKind.STEP_SEPARATOR + status));
             case OUTAGE -> visitor.accept(SpanNames.getServiceName(rpc.instance()));
             case PARTITION -> {
                 String caller = attempt.instance() == null ? findRootCaller(attempt.node()) : attempt.instance();
@@ -106,8 +99,7 @@ public final class InjectionPoints {
                 }
             }
             case CRASH_DURING -> {
-                if (!isOneWayMessage(attempt.node(), rpc, true)
-                        && attempt.node().getChildren().stream().anyMatch(handler -> !isTruncated(handler))) {
+                if (attempt.node().getChildren().stream().anyMatch(handler -> !isTruncated(handler))) {
                     visitor.accept(path);
                 }
             }
@@ -144,21 +136,9 @@ public final class InjectionPoints {
         return instance + (isFromCaller ? ".ws.send" : ".ws.receive");
     }
 
-    /** A message offers the faults of a request if it is from the caller, and otherwise those of a response. */
-    private static boolean isOneWayMessage(TraceNode attempt, SpanKind.Rpc rpc, boolean isFromCaller) {
-        return attempt.getName().startsWith(formatWebSocketName(rpc.instance(), isFromCaller))
-                || isStreamMessage(attempt, rpc, isFromCaller)
-                || (!isFromCaller && attempt.getName().startsWith(formatDeliveryName(rpc.instance()) + "@"));
-    }
-
     /** Returns the name of the messages in one direction of the HTTP calls to {@code instance} that outlive runs. */
     public static String formatStreamName(String instance, boolean isFromCaller) {
         return instance + (isFromCaller ? ".http.send" : ".http.receive");
-    }
-
-    /** Such a message from the instance is part of a response, so its loss is {@code stall-response}, and no drop. */
-    private static boolean isStreamMessage(TraceNode attempt, SpanKind.Rpc rpc, boolean isFromCaller) {
-        return attempt.getName().startsWith(formatStreamName(rpc.instance(), isFromCaller) + "@");
     }
 
     /** Returns the name of what the plain TCP service {@code instance} sends in a run without a command of that run. */
@@ -171,11 +151,23 @@ public final class InjectionPoints {
         return instance + ".tcp";
     }
 
-    /** A byte stream has no statuses and no response headers. */
-    private static boolean isByteStream(TraceNode attempt, SpanKind.Rpc rpc) {
-        return attempt.getName().startsWith(formatByteStreamName(rpc.instance()))
-                || isOneWayMessage(attempt, rpc, true)
-                || isOneWayMessage(attempt, rpc, false);
+    /**
+     * Returns whether a proxy's attempt {@code name} offers {@code kind}. A message has no status and no headers, and one without
+     * a reply offers only the faults of its direction. Within an HTTP response, the loss of a message is a stall.
+     */
+    private static boolean offersKind(String name, String instance, FaultKind kind) {
+        boolean endsConnection = kind == FaultKind.CRASH_DURING || kind == FaultKind.RESET;
+        if (INSTANCE_KINDS.contains(kind) || !name.startsWith(instance)) {
+            return true;
+        } else if (name.startsWith(formatWebSocketName(instance, true))
+                || name.startsWith(formatStreamName(instance, true))) {
+            return kind == FaultKind.DROP_REQUEST;
+        } else if (name.startsWith(formatStreamName(instance, false))) {
+            return endsConnection || kind == FaultKind.STALL_RESPONSE;
+        }
+        boolean hasRequest = !name.startsWith(formatWebSocketName(instance, false))
+                && !name.startsWith(formatDeliveryName(instance) + "@");
+        return endsConnection || kind == FaultKind.DROP_RESPONSE || (hasRequest && kind == FaultKind.DROP_REQUEST);
     }
 
     /**

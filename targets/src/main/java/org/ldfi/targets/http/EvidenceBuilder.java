@@ -132,7 +132,9 @@ final class EvidenceBuilder {
                 result,
                 childCount,
                 0,
-                InjectionPoints.formatMessagesGroup(call.responseMessageCount()),
+                parentId == Span.NO_PARENT
+                        ? InjectionPoints.PROXIED_GROUP
+                        : InjectionPoints.formatMessagesGroup(call.responseMessageCount()),
                 kind));
         refusedByName.forEach((attemptName, site) -> spans.add(new Span(
                 spans.size(),

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -24,7 +25,13 @@ import org.ldfi.model.LimitExceededException;
 import org.ldfi.targets.http.proxy.GrpcClient;
 import org.ldfi.targets.http.proxy.Secrets;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonPointer;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.filter.FilteringParserDelegate;
+import tools.jackson.core.filter.JsonPointerBasedFilter;
+import tools.jackson.core.filter.TokenFilter;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -141,15 +148,37 @@ final class StepClient {
     JsonPointer saveFields(RequestTemplate step, Response response) {
         for (Map.Entry<String, JsonPointer> field : step.savedFields().entrySet()) {
             try {
-                JsonNode value = JsonMapper.shared().readTree(response.body()).at(field.getValue());
-                if (value.isMissingNode() || value.isNull()) {
+                String value = readField(response.body(), field.getValue());
+                if (value == null) {
                     return field.getValue();
                 }
-                savedValues.put(field.getKey(), value.isValueNode() ? value.asString() : value.toString());
+                savedValues.put(field.getKey(), value);
             } catch (JacksonException e) {
                 return field.getValue();
             }
         }
         return null;
+    }
+
+    /** Returns the string at {@code pointer}, or else the JSON text there, whose numbers keep their digits; null if there is no value. */
+    static @Nullable String readField(byte[] json, JsonPointer pointer) {
+        JsonNode value = JsonMapper.shared().readTree(json).at(pointer);
+        if (value.isMissingNode() || value.isNull() || value.isString()) {
+            return value.stringValue(null);
+        }
+        StringWriter text = new StringWriter();
+        TokenFilter filter = pointer.matches() ? TokenFilter.INCLUDE_ALL : new JsonPointerBasedFilter(pointer);
+        try (JsonParser parser = new FilteringParserDelegate(
+                        JsonMapper.shared().createParser(json), filter, TokenFilter.Inclusion.ONLY_INCLUDE_ALL, false);
+                JsonGenerator generator = JsonMapper.shared().createGenerator(text)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token.isNumeric()) {
+                    generator.writeNumber(parser.getString());
+                } else {
+                    generator.copyCurrentEvent(parser);
+                }
+            }
+        }
+        return text.toString();
     }
 }

@@ -21,7 +21,7 @@ final class SpanBuilder {
 
     static List<Span> buildSpans(List<CallRecord> calls, String rootResult) {
         SpanBuilder builder = new SpanBuilder();
-        builder.addSpan(Span.NO_PARENT, "request", rootResult, calls.size(), null, OPAQUE);
+        builder.addSpan(Span.NO_PARENT, "request", rootResult, calls.size(), InjectionPoints.PROXIED_GROUP, OPAQUE);
         calls.forEach(call -> builder.addCall(ROOT_ID, call));
         return builder.spans;
     }
