@@ -61,7 +61,7 @@ class ProtocolFaultsIT {
     }
 
     @Test
-    void verdictNamesIgnoredCallsAndLongStreams() throws IOException {
+    void verdictNamesIgnoredCallsAndALongStreamOffersEveryCut() throws IOException {
         Path file = writeServices("context_loser", "long_stream", "ignore: [/convert, /metrics]", REQUEST);
 
         CommandResult run =
@@ -69,8 +69,8 @@ class ProtocolFaultsIT {
 
         assertThat(run.assertExitCode(ExitCode.OK).out())
                 .containsIgnoringWhitespaces("not tested: the calls to /convert of store")
-                .containsIgnoringWhitespaces("first 8 messages of the response of store.get.list")
                 .doesNotContain("/metrics");
+        assertThat(runLdfi("validate", "--services", file, "--list-points").out()).contains("crash-mid-response:store.get.list@1#9");
     }
 
     @Test

@@ -102,14 +102,14 @@ public final class GrpcClient {
                 response.completeExceptionally(new LimitExceededException(
                         "a gRPC response exceeds the limit of " + MAX_RESPONSE_BYTES + " bytes"));
             } else if (part instanceof LastHttpContent) {
-                response.complete(createResponse(recorder.toMessage()));
+                response.complete(createResponse(recorder.toMessage(), body.toByteArray()));
             }
         }
     }
 
-    private Response createResponse(Message message) {
+    static Response createResponse(Message message, byte[] body) {
         List<ByteString> messages = new ArrayList<>();
-        ByteBuf bytes = Unpooled.wrappedBuffer(body.toByteArray());
+        ByteBuf bytes = Unpooled.wrappedBuffer(body);
         MessageFramer framer = BodyFramers.createGrpcFramer();
         int startIndex = 0;
         // This client offers no compression, so a message with that flag is as unreadable as a truncated one.

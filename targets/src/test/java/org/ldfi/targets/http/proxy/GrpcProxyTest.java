@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.ldfi.targets.http.proxy.ProxyFixture.describeCalls;
 
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptors;
@@ -40,6 +41,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -189,6 +191,25 @@ class GrpcProxyTest {
         Iterator<String> messages = ClientCalls.blockingServerStreamingCall(createCall(), "stream");
         assertThat(messages.next()).isEqualTo("stream");
         assertThatThrownBy(messages::next).hasMessageStartingWith("UNAVAILABLE");
+    }
+
+    @Test
+    void cutDeliversMessagesThatExceedTheWindowOfFlowControl() throws Exception {
+        startSystem(null);
+        fixture.beginRun("crash-mid-response:offers.Shop.Get@1#1");
+        String large = "x".repeat(3 << 20);
+        Iterator<String> messages = ClientCalls.blockingServerStreamingCall(createCall(), large);
+        assertThat(messages.next()).hasSameSizeAs(large);
+        assertThatThrownBy(messages::next).hasMessageStartingWith("UNAVAILABLE");
+    }
+
+    @Test
+    void okWithAPartialMessageIsNoSuccess() {
+        Message head =
+                new Message("", "", 200, List.of(Map.entry("grpc-status", "0")), ByteString.EMPTY, List.of(), true, 0);
+        assertThat(GrpcClient.createResponse(head, new byte[] {0, 0, 0, 0, 2, 7})
+                        .codeName())
+                .isEqualTo("INTERNAL");
     }
 
     @Test

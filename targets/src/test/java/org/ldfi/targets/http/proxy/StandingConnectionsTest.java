@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -25,5 +26,18 @@ class StandingConnectionsTest {
         assertThat(nextRun.isAlive()).isTrue();
         connections.addConnection(new EmbeddedChannel(), true);
         nextRun.join();
+    }
+
+    @Test
+    void runWaitsForThePauseAfterAHandshake() {
+        StandingConnections connections = new StandingConnections(new AtomicInteger());
+        long startNanos = System.nanoTime();
+        connections.addConnection(new EmbeddedChannel(), true);
+        connections.recordHandshake();
+
+        connections.awaitReconnection();
+
+        assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+                .isGreaterThanOrEqualTo(StandingConnections.QUIET_MS);
     }
 }

@@ -1,0 +1,8 @@
+# A correct system got a finding when its event stream reconnected
+
+- **Found by** an independent model tester.
+- **How it showed.** `missing-evidence` for three crash faults.
+- **Cause.** The stream opened during the start, so the watch for background calls never saw it.
+- **Fix.** A call that precedes all requests and stays open is standing, and opening it again is no untraced call. See [standing calls](../../docs/proxy.md#standing-calls).
+- **Test.** `StreamCoverageTest.messagesOfASubscriptionAreAttemptsAndItsReconnectionIsNoUntracedCall`.
+- **Cost.** A system with a standing call gets one run at a time on each copy, and waits 250 ms after each reconnection.
