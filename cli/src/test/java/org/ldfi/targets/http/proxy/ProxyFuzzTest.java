@@ -92,11 +92,12 @@ class ProxyFuzzTest {
             for (String message : List.of(messages).subList(1, messages.length)) {
                 ByteBuf bytes = Unpooled.copiedBuffer(message, ISO_8859_1);
                 while (framer.readMessage(bytes)) {
-                    assertThat(String.valueOf(names.readCommand(framer.getDialect(), framer.takeSample())))
+                    CommandNames.Command command = names.readCommand(framer.getDialect(), framer.takeSample());
+assertThat(command == null ? "" : command.name())
                             .matches("[a-z_]*");
                 }
                 for (bytes.readerIndex(0); webSocketFramer.readMessage(bytes); ) {
-                    assertThat(webSocketFramer.takeSample()).hasSizeLessThanOrEqualTo(CommandNames.SAMPLE_LENGTH);
+                    assertThat(webSocketFramer.takeSample()).hasSizeLessThanOrEqualTo(MessageContent.SAMPLE_LENGTH);
                 }
             }
         });

@@ -23,6 +23,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
@@ -196,8 +197,13 @@ class GrpcProxyTest {
     @Test
     void cutDeliversMessagesThatExceedTheWindowOfFlowControl() throws Exception {
         startSystem(null);
+        channel = NettyChannelBuilder.forTarget(channel.shutdownNow().authority())
+                .usePlaintext()
+                .flowControlWindow(1024)
+                .proxyDetector(target -> null)
+                .build();
         fixture.beginRun("crash-mid-response:offers.Shop.Get@1#1");
-        String large = "x".repeat(3 << 20);
+        String large = "x".repeat(150 << 10);
         Iterator<String> messages = ClientCalls.blockingServerStreamingCall(createCall(), large);
         assertThat(messages.next()).hasSameSizeAs(large);
         assertThatThrownBy(messages::next).hasMessageStartingWith("UNAVAILABLE");
