@@ -31,12 +31,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.ldfi.model.FaultSet;
 import org.ldfi.targets.http.proxy.CallNaming;
-import org.ldfi.targets.http.proxy.TrafficProfile;
 import org.ldfi.targets.http.proxy.Protocol;
 import org.ldfi.targets.http.proxy.ProxyServer;
 import org.ldfi.targets.http.proxy.Run;
 import org.ldfi.targets.http.proxy.RunPlan;
 import org.ldfi.targets.http.proxy.RunRegistry;
+import org.ldfi.targets.http.proxy.TrafficProfile;
 
 /** Measures the latency that the HTTP proxy adds, against direct calls to the same loopback server, alternately. */
 public final class ProxyBenchmark {
@@ -58,12 +58,12 @@ public final class ProxyBenchmark {
     }
 
     private static final class FixedNaming implements CallNaming {
-private final TrafficProfile traffic = new TrafficProfile(callName -> {});
+        private final TrafficProfile traffic = new TrafficProfile(callName -> {});
 
         @Override
         public TrafficProfile getTraffic() {
-return traffic;
-}
+            return traffic;
+        }
 
         @Override
         public boolean isEntry() {

@@ -70,7 +70,8 @@ class ProtocolFaultsIT {
         assertThat(run.assertExitCode(ExitCode.OK).out())
                 .containsIgnoringWhitespaces("not tested: the calls to /convert of store")
                 .doesNotContain("/metrics");
-        assertThat(runLdfi("validate", "--services", file, "--list-points").out()).contains("crash-mid-response:store.get.list@1#9");
+        assertThat(runLdfi("validate", "--services", file, "--list-points").out())
+                .contains("crash-mid-response:store.get.list@1#9");
     }
 
     @Test

@@ -93,8 +93,7 @@ class ProxyFuzzTest {
                 ByteBuf bytes = Unpooled.copiedBuffer(message, ISO_8859_1);
                 while (framer.readMessage(bytes)) {
                     CommandNames.Command command = names.readCommand(framer.getDialect(), framer.takeSample());
-assertThat(command == null ? "" : command.name())
-                            .matches("[a-z_]*");
+                    assertThat(command == null ? "" : command.name()).matches("[a-z_]*");
                 }
                 for (bytes.readerIndex(0); webSocketFramer.readMessage(bytes); ) {
                     assertThat(webSocketFramer.takeSample()).hasSizeLessThanOrEqualTo(MessageContent.SAMPLE_LENGTH);

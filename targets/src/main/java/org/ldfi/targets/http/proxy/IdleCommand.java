@@ -6,12 +6,4 @@ package org.ldfi.targets.http.proxy;
  * @param firstNanos the value of {@link System#nanoTime} at its first arrival
  * @param lastNanos the same at its latest arrival
  */
-public record IdleCommand(MessageContent content, long firstNanos, long lastNanos) {
-    public String callName() {
-        return content.callName();
-    }
-
-    public String text() {
-        return content.text();
-    }
-}
+public record IdleCommand(MessageContent content, long firstNanos, long lastNanos) {}

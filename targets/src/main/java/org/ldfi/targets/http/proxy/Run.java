@@ -193,7 +193,7 @@ public final class Run {
     /** Returns the trace ids that the instances which have crashed in mid-run got, if they were tagged. */
     synchronized Set<String> listCrashedTraceIds() {
         return crashedInstances.stream()
-                .map(instance -> TraceContext.tagTraceId(getTraceId(), instance))
+                .map(instance -> TraceContext.formatTaggedId(getTraceId(), instance))
                 .collect(Collectors.toUnmodifiableSet());
     }
 

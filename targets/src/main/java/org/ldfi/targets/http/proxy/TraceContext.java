@@ -38,7 +38,7 @@ record TraceContext(TraceFormat format, String traceId, String spanId, String an
     }
 
     /** Returns {@code traceId} with upper 64 bits that stand for {@code instance}. */
-    static String tagTraceId(String traceId, String instance) {
+    static String formatTaggedId(String traceId, String instance) {
         long tag = UUID.nameUUIDFromBytes(instance.getBytes(StandardCharsets.UTF_8))
                 .getMostSignificantBits();
         return HexFormat.of().toHexDigits(tag | Long.MIN_VALUE) + toKey(traceId);
@@ -48,7 +48,7 @@ record TraceContext(TraceFormat format, String traceId, String spanId, String an
     TraceContext withTag(String instance) {
         return traceId.length() <= KEY_LENGTH
                 ? this
-                : new TraceContext(format, tagTraceId(traceId, instance), spanId, ancestorId, flags);
+                : new TraceContext(format, formatTaggedId(traceId, instance), spanId, ancestorId, flags);
     }
 
     String getKey() {

@@ -74,16 +74,17 @@ public final class TrafficProfile {
     public Set<String> learnBackground(List<IdleCommand> commands) {
         Set<String> callNames = new TreeSet<>();
         for (List<IdleCommand> group : commands.stream()
-                .collect(Collectors.groupingBy(IdleCommand::text))
+                .collect(Collectors.groupingBy(
+                        (IdleCommand command) -> command.content().text()))
                 .values()) {
             if (isPeriodic(group)) {
                 Map<MessageContent, List<IdleCommand>> commandsByContent =
                         group.stream().collect(Collectors.groupingBy(IdleCommand::content));
                 boolean isNew = commandsByContent.values().stream().allMatch(TrafficProfile::isPeriodic)
                         ? repeatedContents.addAll(commandsByContent.keySet())
-                        : varyingTexts.add(group.get(0).text());
+                        : varyingTexts.add(group.get(0).content().text());
                 if (isNew) {
-                    callNames.add(group.get(0).callName());
+                    callNames.add(group.get(0).content().callName());
                 }
             }
         }

@@ -34,7 +34,7 @@ final class WebSocketFramer extends MessageFramer {
     /** Returns the unmasked and decompressed start of the message that has just ended. */
     String takeSample() {
         if (isCompressed) {
-            inflateBytes(DEFLATE_TRAILER);
+            readCompressedBytes(DEFLATE_TRAILER);
         }
         String text = sample.toString();
         sample.setLength(0);
@@ -47,7 +47,7 @@ final class WebSocketFramer extends MessageFramer {
         return isReadable;
     }
 
-    private void inflateBytes(byte[] input) {
+    private void readCompressedBytes(byte[] input) {
         inflater = inflater == null ? new Inflater(true) : inflater;
         inflater.setInput(input);
         byte[] output = new byte[MessageContent.SAMPLE_LENGTH];
@@ -87,7 +87,7 @@ final class WebSocketFramer extends MessageFramer {
             payloadIndex = (payloadIndex + 1) % MASK_BYTES;
         }
         if (isCompressed) {
-            inflateBytes(payload);
+            readCompressedBytes(payload);
         } else {
             MessageContent.appendBytes(sample, Unpooled.wrappedBuffer(payload));
         }

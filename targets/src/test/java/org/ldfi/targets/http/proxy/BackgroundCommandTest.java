@@ -47,7 +47,7 @@ class BackgroundCommandTest {
                 .mapToObj(index -> new IdleCommand(
                         commands.get(index).content(),
                         index * secondNanos,
-                        (index + (commands.get(index).callName().endsWith("set") ? 0 : 1)) * secondNanos))
+                        (index + (commands.get(index).content().callName().endsWith("set") ? 0 : 1)) * secondNanos))
                 .toList());
 
         fixture.beginRun();
