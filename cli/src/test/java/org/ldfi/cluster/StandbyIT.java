@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.cluster.client.RemoteCluster;
+import org.ldfi.cluster.launch.Addresses;
 import org.ldfi.cluster.launch.ClusterReport;
 
 class StandbyIT {
@@ -28,7 +29,17 @@ class StandbyIT {
     @Test
     void aMissingLeaderIsReplacedAndRefusedAndVerdictsWaitForTheStandby() throws IOException {
         TestCluster cluster = new TestCluster(directory.resolve("cluster"));
-        cluster.runClusterCommand("init", "--workers", 1, "--snapshot-threshold", 8192, "--replace-after", "1s")
+        cluster.runClusterCommand(
+                        "init", "--workers", 1, "--snapshot-threshold", 8192, "--replace-after", "1s", "--standbys", 0)
+                .assertExitCode(0);
+        // A new cluster waits for its standbys, and this one must not run before the leader has stopped.
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            cluster.getDirectory().readConfig().listCoordinatorNames().forEach(nodes::startNode);
+            cluster.awaitLeader();
+        }
+        cluster.runClusterCommand(
+                        "add-standby",
+                        "127.0.0.1:" + Addresses.chooseLocal(1, 0).get(0).port())
                 .assertExitCode(0);
         try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
             List.of("coordinator-0", "coordinator-1", "coordinator-2", "worker-0")

@@ -14,6 +14,7 @@ import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.PidFile;
 import org.ldfi.cluster.launch.JvmSizing;
+import org.ldfi.cluster.node.DataDirectoryRecord;
 import picocli.CommandLine.Option;
 
 /** A command that runs one node in the foreground. SIGTERM and SIGINT shut it down cleanly. */
@@ -23,7 +24,10 @@ abstract class NodeCommand extends DirectoryCommand {
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "The node's name.")
     private String name;
 
-    @Option(names = "--data-dir", paramLabel = "DIR", description = "The node's data. Default: DIR/nodes/NAME.")
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            description = "The node's data. Default: the directory that it last used, or DIR/nodes/NAME.")
     private @Nullable Path dataDirectory;
 
     @Option(
@@ -50,7 +54,13 @@ abstract class NodeCommand extends DirectoryCommand {
         CountDownLatch stopped = new CountDownLatch(1);
         try (Closeable unused = new PidFile(directory, name).acquireLock()) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndAwait(stop, stopped)));
-            runNode(directory, name, dataDirectory == null ? directory.getDataDirectory(name) : dataDirectory, stop);
+            runNode(
+                    directory,
+                    name,
+                    dataDirectory == null
+                            ? new DataDirectoryRecord(directory, name).findDataDirectory()
+                            : dataDirectory,
+                    stop);
         } finally {
             stopped.countDown();
         }

@@ -1,6 +1,7 @@
 package org.ldfi.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.client.CoordinatorChannels;
@@ -11,6 +12,7 @@ import org.ldfi.cluster.launch.Addresses;
 import org.ldfi.cluster.launch.Launcher;
 import org.ldfi.cluster.launch.Recovery;
 import org.ldfi.cluster.launch.Shutdown;
+import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.store.LogStore;
 import org.ldfi.cluster.tls.Role;
 import picocli.CommandLine.Command;
@@ -45,13 +47,16 @@ final class ReplaceCommand extends DirectoryCommand {
         if (isMoved) {
             directory.writeConfig(config);
         }
-        if (Launcher.listLocalCoordinators(config).size() < config.listNodes().size()) {
+        // A read-only cluster directory records no data directories, and cannot hold the logs of started nodes.
+        if (!Files.isWritable(directory.root())
+                || Launcher.listLocalCoordinators(config).size()
+                        < config.listNodes().size()) {
             printSteps(config.getCoordinator(name), isMoved);
             return ExitCode.OK;
         }
         // Every node reads the addresses when it starts.
         Shutdown.stopNodes(directory, nodeName -> isMoved || nodeName.equals(name));
-        try (LogStore store = new LogStore(directory.getDataDirectory(name), config)) {
+        try (LogStore store = new LogStore(new DataDirectoryRecord(directory, name).findDataDirectory(), config)) {
             store.archiveLog();
         }
         return launch.startAndAwait(directory, config, getOut(), getErr());

@@ -2,15 +2,15 @@ package org.ldfi.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
-import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.launch.Backups;
 import org.ldfi.cluster.launch.Launcher;
 import org.ldfi.cluster.node.DataDirectoryRecord;
-import org.ldfi.cluster.tls.Role;
 import org.ldfi.model.InputException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,7 +21,10 @@ final class RestoreCommand extends DirectoryCommand {
     @Parameters(paramLabel = "FILE", description = "A file that 'ldfi cluster backup' wrote.")
     private Path file;
 
-    @Option(names = "--name", paramLabel = "NAME", description = "A coordinator of this machine. Default: its first.")
+    @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description = "A coordinator of this machine. Default: its first voter.")
     private @Nullable String name;
 
     @Option(
@@ -32,13 +35,10 @@ final class RestoreCommand extends DirectoryCommand {
 
     @Override
     int run(ClusterDirectory directory) throws IOException {
-        ClusterConfig config = directory.readConfig();
-        String coordinatorName = selectCoordinator(config);
+        String coordinatorName = selectCoordinator(Backups.readLocalVoters(directory));
         DataDirectoryRecord record = new DataDirectoryRecord(directory, coordinatorName);
         Path destination = dataDirectory == null ? record.findDataDirectory() : dataDirectory;
-        try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.COORDINATOR)) {
-            Backups.restoreBackup(channels, config, file, coordinatorName, destination);
-        }
+        Backups.restoreBackup(directory, file, coordinatorName, destination);
         record.recordDataDirectory(destination);
         getOut().printf(
                         "Restored into %s. Start %s with that data directory, and the other coordinators, which copy it.%n"
@@ -49,7 +49,8 @@ final class RestoreCommand extends DirectoryCommand {
     }
 
     /** Both options together may name a coordinator of another address, whose volume is mounted here. */
-    private String selectCoordinator(ClusterConfig config) {
+    private String selectCoordinator(Voters voters) {
+        ClusterConfig config = voters.config();
         if (name != null) {
             config.getCoordinator(name);
             if (dataDirectory != null) {
@@ -58,7 +59,7 @@ final class RestoreCommand extends DirectoryCommand {
         }
         return Launcher.listLocalCoordinators(config).stream()
                 .filter(localName -> name == null || localName.equals(name))
-                .findFirst()
+                .min(Comparator.comparing(localName -> !voters.contains(localName)))
                 .orElseThrow(
                         () -> new InputException(
                                 (name == null ? "no coordinator has" : name + " does not have")

@@ -41,6 +41,10 @@ public record ClusterDirectory(Path root) {
             throw new InputException(
                     root + ": the directory has tls/ or nodes/ but no cluster.json; use another directory");
         }
+        SyncedFiles.createDirectories(root);
+        for (MarkerFile marker : MarkerFile.values()) {
+            marker.delete(this);
+        }
         CertificateAuthority.create(getTlsDirectory());
         issueCertificates(config);
         writeConfig(config);

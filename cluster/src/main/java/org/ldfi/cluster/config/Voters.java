@@ -28,9 +28,21 @@ public record Voters(ClusterConfig config, VoterSet set) {
                 config, Stream.concat(Stream.of(set), reported).max(ORDER).orElseThrow());
     }
 
+    /** Returns the later of these voters and {@code other}. */
+    public Voters selectLater(VoterSet other) {
+        return ORDER.compare(other, set) > 0 ? new Voters(config, other) : this;
+    }
+
     /** Returns the names of the voters, in the same order on every node. */
     public List<String> listNames() {
         return set.getNamesCount() == 0 ? listRaftIds() : set.getNamesList();
+    }
+
+    /** Returns the names of the standbys and of the replaced coordinators. */
+    public List<String> listNonVoterNames() {
+        return config.listCoordinatorNames().stream()
+                .filter(name -> !contains(name))
+                .toList();
     }
 
     public boolean contains(String name) {

@@ -2,6 +2,9 @@ package org.ldfi.cluster.launch;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,11 +15,15 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.CoordinatorAddress;
 import org.ldfi.cluster.config.Voters;
+import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.proto.Epoch;
 import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.StoreHeader;
 import org.ldfi.cluster.raft.LogDownload;
 import org.ldfi.cluster.store.DamagedLogException;
 import org.ldfi.cluster.store.Epochs;
@@ -64,17 +71,14 @@ public final class Backups {
      * Puts the backup {@code file} into the data directory of the coordinator {@code name}. Once every voter runs, that
      * coordinator starts an epoch from it, which the others copy.
      */
-    public static void restoreBackup(
-            CoordinatorChannels channels, ClusterConfig config, Path file, String name, Path dataDirectory)
+    public static void restoreBackup(ClusterDirectory directory, Path file, String name, Path dataDirectory)
             throws IOException {
-        List<NodeState> running = ClusterInspector.fetchStates(channels);
-        if (!running.isEmpty()) {
-            throw new InputException(running.get(0).getName() + " is running; stop every coordinator first");
-        }
+        checkStopped(directory);
+        ClusterConfig config = directory.readConfig();
         try (Stream<LogPart> parts = new BackupFile(file).readParts();
                 LogStore store = new LogStore(dataDirectory, config)) {
             LogStore.Content previous = inspectLog(store);
-            Voters voters = new Voters(config, previous.voters());
+            Voters voters = readLocalVoters(directory).selectLater(previous.voters());
             if (!voters.contains(name)) {
                 throw new InputException(name + " does not vote; restore the backup with --name on one of "
                         + String.join(", ", voters.listNames()));
@@ -85,7 +89,47 @@ public final class Backups {
         }
     }
 
-    private static Epoch createEpoch(Epoch previous, LogPosition last, Path file) {
+    /** Returns the latest voters that a data directory of this machine names. A replaced node's own may be stale. */
+    public static Voters readLocalVoters(ClusterDirectory directory) throws IOException {
+        ClusterConfig config = directory.readConfig();
+        Voters voters = Voters.ofFirstGeneration(config);
+        for (String name : config.listCoordinatorNames()) {
+            voters = LogStore.findHeader(new DataDirectoryRecord(directory, name).findDataDirectory(), config)
+                    .map(StoreHeader::getVoters)
+                    .map(voters::selectLater)
+                    .orElse(voters);
+        }
+        return voters;
+    }
+
+    private static void checkStopped(ClusterDirectory directory) {
+        List<String> localNames =
+                NodeProcess.listAll(directory).stream().map(NodeProcess::name).toList();
+        for (CoordinatorAddress address : directory.readConfig().listNodes()) {
+            if (localNames.contains(address.name()) || isListening(address)) {
+                throw new InputException(address.name() + " is running or paused; stop every coordinator first");
+            }
+        }
+    }
+
+    /**
+     * A paused coordinator answers no call, but its kernel accepts a connection and keeps it open. A proxy in front of
+     * a stopped one closes it.
+     */
+    private static boolean isListening(CoordinatorAddress address) {
+        int timeoutMs = (int) ClusterInspector.ANSWER_TIMEOUT.toMillis();
+        Socket socket = new Socket();
+        try (socket) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), timeoutMs);
+            socket.setSoTimeout(timeoutMs);
+            return socket.getInputStream().read() >= 0;
+        } catch (IOException e) {
+            return e instanceof SocketTimeoutException && socket.isConnected();
+        }
+    }
+
+    /** Returns the pending epoch of the backup {@code file}, which ends at {@code last}, on a disk of {@code previous}. */
+    public static Epoch createEpoch(Epoch previous, LogPosition last, Path file) {
         if (last.getTerm() <= 0 || last.getIndex() < 0) {
             throw new InputException(file + ": the backup is damaged: it holds no snapshot");
         }

@@ -23,7 +23,7 @@ import org.ldfi.model.InputException;
 
 /** Starts the nodes of a cluster directory on this machine. */
 public final class Launcher {
-    private static final String MAIN_CLASS = "org.ldfi.cli.Main";
+    static final String MAIN_CLASS = "org.ldfi.cli.Main";
     private static final String CLASS_ARCHIVE_OPTION = "-XX:SharedArchiveFile=";
     private static final long POLL_INTERVAL_MS = 100;
     private static final int LOG_TAIL_LINE_COUNT = 5;

@@ -2,6 +2,7 @@ package org.ldfi.cluster.launch;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cluster.client.CoordinatorChannels;
@@ -9,6 +10,7 @@ import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.proto.AdminGrpc;
 import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.NodeStateRequest;
 import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.proto.RecoverRequest;
 import org.ldfi.cluster.raft.Histories;
@@ -26,7 +28,11 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
     private static final long POLL_INTERVAL_MS = 100;
 
     public static Recovery planRecovery(ClusterConfig config, CoordinatorChannels channels) {
-        List<NodeState> states = ClusterInspector.fetchStates(channels);
+        return planRecovery(config, ClusterInspector.fetchStates(channels));
+    }
+
+    /** Plans from the {@code states} of the nodes that answer, or throws {@link InputException}. */
+    public static Recovery planRecovery(ClusterConfig config, List<NodeState> states) {
         Voters voters = Voters.ofFirstGeneration(config).selectLatest(states);
         List<NodeState> members = selectMembers(voters, states);
         ClusterInspector.findLeader(members).ifPresent(leader -> {
@@ -38,16 +44,31 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
                     "%d coordinators answer, but recovery needs %d; start more, with empty disks if need be"
                             .formatted(members.size(), majority));
         }
-        NodeState source = Histories.listPendingRestores(members).stream()
-                .findFirst()
-                .or(() -> members.stream()
-                        .filter(node -> !node.getEpoch().getPending())
-                        .max(RejoinRule.LOG_ORDER))
-                .orElseThrow();
-        if (source.getEpoch().getNumber() == 0) {
-            throw new InputException("no coordinator that answers has a log; use 'ldfi cluster restore'");
+        for (NodeState member : members) {
+            if (member.getDiskFull()) {
+                throw new InputException("the disk of " + member.getName() + " is full; free space on it first");
+            }
         }
-        return new Recovery(voters, members, source);
+        if (!RejoinRule.hasLogMajority(members, majority)) {
+            checkAnswers(voters.listNonVoterNames(), selectReadyNodes(config, states));
+        }
+        Optional<NodeState> source = Histories.selectRecoverySource(members, majority);
+        if (source.isEmpty()) {
+            if (members.stream().anyMatch(node -> node.getDamaged() || !Epochs.isEmpty(node.getEpoch()))) {
+                throw new InputException("no coordinator that answers has a log; use 'ldfi cluster restore'");
+            }
+            checkAnswers(voters.listNames(), members);
+        }
+        return new Recovery(voters, members, source.orElse(members.get(0)));
+    }
+
+    private static void checkAnswers(List<String> names, List<NodeState> states) {
+        String missingNames = String.join(", ", RejoinRule.listMissingNames(names, states));
+        if (!missingNames.isEmpty()) {
+            throw new InputException(("no majority of the coordinators answers with a log, and the log may be on %1$s;"
+                            + " start %1$s, with an empty disk if need be")
+                    .formatted(missingNames));
+        }
     }
 
     /** Throws unless the coordinators other than {@code name} are a majority with logs, so that nothing is lost. */
@@ -56,6 +77,7 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
         Voters voters = Voters.ofFirstGeneration(config).selectLatest(states);
         long holderCount = selectMembers(voters, states).stream()
                 .filter(node -> !node.getName().equals(name) && node.getEpoch().getNumber() > 0)
+                .filter(node -> !node.getEpoch().getPending())
                 .count();
         int majority = voters.getMajority();
         if (holderCount < majority) {
@@ -67,14 +89,24 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
     }
 
     private static List<NodeState> selectMembers(Voters voters, List<NodeState> states) {
-        return states.stream()
+        return selectReadyNodes(voters.config(), states).stream()
                 .filter(node -> voters.contains(node.getName()))
+                .toList();
+    }
+
+    private static List<NodeState> selectReadyNodes(ClusterConfig config, List<NodeState> states) {
+        return states.stream()
                 .filter(node -> node.getPhase() != Phase.PHASE_STARTING)
-                .filter(node -> node.getMembership().equals(voters.config().describeMembership()))
+                .filter(node -> node.getMembership().equals(config.describeMembership()))
                 .toList();
     }
 
     public String describeLoss() {
+        if (Epochs.isEmpty(source.getEpoch())) {
+            return ("No coordinator has a log, so recovery starts an empty one.%nWhat is lost: every campaign. To"
+                            + " continue from a backup, use 'ldfi cluster restore' instead.")
+                    .formatted();
+        }
         List<String> holderNames = members.stream()
                 .filter(node -> node.getEpoch().equals(source.getEpoch()))
                 .map(NodeState::getName)
@@ -91,29 +123,49 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
                         otherNames.isEmpty() ? "none" : otherNames);
     }
 
-    /** Starts the new epoch, and returns when it has a leader. */
-    public void startEpoch(CoordinatorChannels channels, Duration timeout) throws InterruptedException {
-        RecoverRequest request = RecoverRequest.newBuilder()
+    /** Returns the request for a new epoch. */
+    public RecoverRequest createRequest() {
+        return RecoverRequest.newBuilder()
                 .setEpoch(Epochs.createSuccessor(
-                        members.stream().map(NodeState::getEpoch).toList()))
+                                members.stream().map(NodeState::getEpoch).toList())
+                        .addAllAbsentNames(
+                                RejoinRule.listMissingNames(voters.config().listCoordinatorNames(), members)))
                 .setSource(source.getName())
+                .addAllMembers(members)
                 .build();
-        for (NodeState member : members) {
-            Rpc.awaitResult(Rpc.startCall(
-                    channels.getChannel(member.getName()),
-                    AdminGrpc.getRecoverMethod(),
-                    request,
-                    ClusterInspector.ANSWER_TIMEOUT));
-        }
+    }
+
+    /** Starts the new epoch, and returns when it has a leader. Each round renews the members' leases. */
+    public void startEpoch(CoordinatorChannels channels, Duration timeout) throws InterruptedException {
+        RecoverRequest request = createRequest();
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (ClusterInspector.findLeader(ClusterInspector.fetchStates(channels))
-                .filter(leader ->
-                        leader.getEpoch().getId() == request.getEpoch().getId())
-                .isEmpty()) {
+        do {
+            String cause = "";
+            try {
+                // Overlapping commands call the members in the same order, so the first member chooses between them.
+                for (NodeState member : members) {
+                    Rpc.awaitResult(Rpc.startCall(
+                            channels.getChannel(member.getName()),
+                            AdminGrpc.getRecoverMethod(),
+                            request,
+                            ClusterInspector.ANSWER_TIMEOUT));
+                }
+            } catch (UnavailableException e) {
+                cause = ": " + e.getMessage();
+            }
             if (System.nanoTime() > deadlineNanos) {
-                throw new UnavailableException("no leader was elected within " + timeout.toSeconds() + " s");
+                throw new UnavailableException("no leader was elected within " + timeout.toSeconds() + " s" + cause);
             }
             Thread.sleep(POLL_INTERVAL_MS);
-        }
+        } while (!hasLeader(channels, request));
+    }
+
+    private static boolean hasLeader(CoordinatorChannels channels, RecoverRequest request) {
+        return channels
+                .fetchStates(NodeStateRequest.getDefaultInstance(), ClusterInspector.ANSWER_TIMEOUT)
+                .join()
+                .stream()
+                .anyMatch(node -> node.getLeader()
+                        && node.getEpoch().getId() == request.getEpoch().getId());
     }
 }

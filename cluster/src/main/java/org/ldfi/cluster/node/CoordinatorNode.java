@@ -55,7 +55,7 @@ public record CoordinatorNode(
             checkRaftPort(new InetSocketAddress(host, address.raftPort()));
             Member member = new Member(config, address, host, credentials, store, peers);
             TrafficMetrics traffic = new TrafficMetrics(metrics.getRegistry());
-            Lifecycle lifecycle = new Lifecycle(member, traffic::recordLogBytes);
+            Lifecycle lifecycle = new Lifecycle(directory, member, traffic::recordLogBytes);
             Server server = startServer(member, lifecycle, metrics.getRegistry(), traffic);
             try {
                 new CoordinatorGauges(lifecycle, metrics.getRegistry()).registerAll();

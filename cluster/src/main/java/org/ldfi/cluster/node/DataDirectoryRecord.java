@@ -8,24 +8,28 @@ import java.nio.file.Path;
 import java.util.List;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.store.LogStore;
+import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 
 /**
  * The file {@code run/NAME.data-dir}, which names the data directory that a coordinator last used, or that a backup was
- * last restored into. It keeps a restore from missing the coordinator's directory unnoticed.
+ * last restored into. Every command that is given no {@code --data-dir} uses that directory.
  */
 public record DataDirectoryRecord(ClusterDirectory directory, String nodeName) {
-    /** Returns the recorded data directory if it exists, or else the default one. */
+    /** Returns the recorded data directory; the default one if there is no record, or if only the default one exists. */
     public Path findDataDirectory() throws IOException {
-        if (Files.exists(getFile())) {
-            // A damaged record names no directory that exists.
-            File recorded = new File(new String(Files.readAllBytes(getFile()), StandardCharsets.UTF_8));
-            if (recorded.isDirectory()) {
-                return directory.root().resolve(recorded.toPath());
-            }
+        Path defaultDirectory = directory.getDataDirectory(nodeName);
+        if (!Files.exists(getFile())) {
+            return defaultDirectory;
         }
-        return directory.getDataDirectory(nodeName);
+        String content = new String(Files.readAllBytes(getFile()), StandardCharsets.UTF_8);
+        File recorded = new File(content);
+        boolean isDamaged = !recorded.isAbsolute() || content.contains("\0");
+        return isDamaged || (!recorded.isDirectory() && Files.isDirectory(defaultDirectory))
+                ? defaultDirectory
+                : recorded.toPath();
     }
 
     /** Records {@code dataDirectory}, unless the cluster directory is read-only. */
@@ -37,8 +41,9 @@ public record DataDirectoryRecord(ClusterDirectory directory, String nodeName) {
             // The default directory moves with a copy of the cluster directory.
             Files.deleteIfExists(getFile());
         } else if (!dataDirectory.toAbsolutePath().equals(findDataDirectory())) {
-            Files.createDirectories(directory.getRunDirectory());
-            Files.writeString(getFile(), dataDirectory.toAbsolutePath().toString());
+            SyncedFiles.createDirectories(directory.getRunDirectory());
+            byte[] content = dataDirectory.toAbsolutePath().toString().getBytes(StandardCharsets.UTF_8);
+            SyncedFiles.writeFile(getFile(), output -> output.write(content));
         }
     }
 
@@ -46,6 +51,9 @@ public record DataDirectoryRecord(ClusterDirectory directory, String nodeName) {
     void recordStart(Path dataDirectory) throws IOException {
         ClusterConfig config = directory.readConfig();
         for (Path other : List.of(findDataDirectory(), directory.getDataDirectory(nodeName))) {
+            if (LogStore.findHeader(other, config).isPresent()) {
+                MarkerFile.LOG_CREATED.create(directory);
+            }
             if (LogStore.hasPendingRestore(other, config) && !LogStore.hasPendingRestore(dataDirectory, config)) {
                 throw new InputException(
                         ("a backup was restored into %1$s, but %2$s uses %3$s; delete %1$s and, to apply"

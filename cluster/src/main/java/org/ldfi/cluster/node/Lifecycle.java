@@ -5,20 +5,23 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.proto.Epoch;
 import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.proto.RecoverRequest;
 import org.ldfi.cluster.raft.Blockers;
 import org.ldfi.cluster.raft.Member;
+import org.ldfi.cluster.raft.RecoveryLease;
 import org.ldfi.cluster.raft.Rejoin;
 import org.ldfi.cluster.raft.Restart;
-import org.ldfi.cluster.store.Epochs;
+import org.ldfi.cluster.store.LogStore;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.SearchVersion;
 import org.slf4j.Logger;
@@ -36,20 +39,25 @@ final class Lifecycle {
 
     private final Member member;
     private final LongConsumer logTrafficListener;
-    private final NodeState identity;
+    private final ClusterDirectory directory;
     private final DiscoveryEndpoint discovery;
-    private final AtomicReference<@Nullable RecoverRequest> recovery = new AtomicReference<>();
+    private final RecoveryLease recovery = new RecoveryLease(System::nanoTime);
+    private NodeState identity;
     private volatile NodeState inactiveState;
     private volatile @Nullable Rejoin rejoin;
     private volatile @Nullable ActiveCoordinator active;
 
-    Lifecycle(Member member, LongConsumer logTrafficListener) {
+    Lifecycle(ClusterDirectory directory, Member member, LongConsumer logTrafficListener) throws IOException {
+        this.directory = directory;
         this.logTrafficListener = logTrafficListener;
         this.member = member;
         this.identity = NodeState.newBuilder()
                 .setName(member.getName())
                 .setMembership(member.config().describeMembership())
                 .setSearchVersion(SearchVersion.CURRENT)
+                .setHadLog(MarkerFile.LOG_CREATED.exists(directory)
+                        || LogStore.hasAnyLog(member.store().getDataDirectory()))
+                .setRunId(ThreadLocalRandom.current().nextLong())
                 .setPid(ProcessHandle.current().pid())
                 .setDataDirectory(member.store().getDataDirectory().toString())
                 .setBlocker(Blockers.create("it is reading its log", "wait"))
@@ -78,11 +86,7 @@ final class Lifecycle {
     }
 
     void requestRecovery(RecoverRequest request) {
-        LOGGER.warn(
-                "the operator starts epoch {} from the log of {}",
-                request.getEpoch().getNumber(),
-                request.getSource());
-        recovery.set(request);
+        recovery.acceptRequest(request, getState());
     }
 
     /** Returns after {@code stop} has been counted down. */
@@ -119,7 +123,8 @@ final class Lifecycle {
         try {
             Optional<Rejoin.Admission> admission;
             do {
-                admission = attempts.attemptRejoin(recovery.get());
+                admission = attempts.attemptRejoin(
+                        recovery.findRequest(attempts.getState()).orElse(null));
             } while (admission.isEmpty() && !stop.await(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS));
             return admission;
         } finally {
@@ -131,7 +136,12 @@ final class Lifecycle {
     private Optional<Restart> runActive(Rejoin.Admission admission, CountDownLatch stop)
             throws IOException, InterruptedException {
         Epoch epoch = admission.epoch();
+        identity = identity.toBuilder()
+                .setHadLog(true)
+                .setRunId(ThreadLocalRandom.current().nextLong())
+                .build();
         inactiveState = identity;
+        MarkerFile.LOG_CREATED.create(directory);
         ActiveCoordinator started = ActiveCoordinator.create(member, identity, admission, logTrafficListener, term -> {
             LOGGER.info(term == 0 ? "no longer the leader" : "the leader of term " + term);
             discovery.announceLeadership(epoch, term);
@@ -145,7 +155,8 @@ final class Lifecycle {
                 if (restart.isPresent()) {
                     return restart;
                 }
-            } while (!isRecoveryPending(epoch) && !stop.await(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS));
+            } while (recovery.findRequest(getState()).isEmpty()
+                    && !stop.await(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS));
             if (stop.getCount() == 0) {
                 // The next start may be an upgrade, and another search version finds a verdict only in a snapshot.
                 started.replica().saveSnapshot();
@@ -155,12 +166,6 @@ final class Lifecycle {
             active = null;
             closeOrHalt(started);
         }
-    }
-
-    private boolean isRecoveryPending(Epoch epoch) {
-        return recovery.updateAndGet(
-                        request -> request != null && Epochs.isSuccessor(request.getEpoch(), epoch) ? request : null)
-                != null;
     }
 
     /** The disk must not be touched while Ratis may still write to it. */

@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
@@ -17,7 +18,7 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.util.DataQueue;
 import org.jspecify.annotations.Nullable;
 
-/** The gRPC transport of Ratis, with two fixes in its log appender. Ratis instantiates this class by its name. */
+/** The gRPC transport of Ratis, with fixes for appends on both sides. Ratis instantiates this class by its name. */
 public final class RatisRpcType implements RpcType {
     @Override
     public String name() {
@@ -27,6 +28,11 @@ public final class RatisRpcType implements RpcType {
     @Override
     public RpcFactory newFactory(Parameters parameters) {
         return new GrpcFactory(parameters) {
+            @Override
+            public GrpcServices newRaftServerRpc(RaftServer server) {
+                return super.newRaftServerRpc(AppendBarrier.wrapServer(server));
+            }
+
             @Override
             public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
                 return new Appender(server, state, follower);

@@ -1,20 +1,16 @@
 package org.ldfi.cluster.raft;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.Blocker;
+import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.proto.Epoch;
-import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.proto.NodeState;
-import org.ldfi.cluster.proto.NodeStateRequest;
 import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.proto.RecoverRequest;
 import org.ldfi.cluster.store.DamagedLogException;
@@ -30,13 +26,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Rejoin {
     private static final Logger LOGGER = LoggerFactory.getLogger(Rejoin.class);
-    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
-    private static final long MIN_FREE_BYTES = 4 << 20;
 
-    private final Member member;
-    private final @Nullable NodeState previous;
+    private final RejoinEnvironment environment;
+    private @Nullable NodeState previous;
     private Voters voters;
-    private long startNanos = System.nanoTime();
+    private long startNanos;
     private volatile NodeState state;
 
     /** The epoch and the voters with which Ratis may start. */
@@ -49,17 +43,23 @@ public final class Rejoin {
      * @param restart the planned restart that ended this process's previous run of Ratis, if one did
      */
     public Rejoin(Member member, NodeState identity, @Nullable Restart restart) throws IOException {
-        this.member = member;
+        this(member.config(), new MemberEnvironment(member), identity, restart);
+    }
+
+    Rejoin(ClusterConfig config, RejoinEnvironment environment, NodeState identity, @Nullable Restart restart)
+            throws IOException {
+        this.environment = environment;
+        this.startNanos = environment.getNanoTime();
         this.previous = restart == null ? null : restart.syncedState();
         LogStore.Content content = LogStore.Content.EMPTY;
         boolean isDamaged = false;
         try {
-            content = member.store().inspectLog();
+            content = environment.inspectLog();
         } catch (DamagedLogException e) {
             LOGGER.error("the log is damaged and will be replaced by a copy: {}", e.getMessage());
             isDamaged = true;
         }
-        voters = new Voters(member.config(), content.voters());
+        voters = new Voters(config, content.voters());
         NodeState stored = identity.toBuilder()
                 .setVoters(content.voters())
                 .setEpoch(content.epoch())
@@ -84,19 +84,29 @@ public final class Rejoin {
      * @throws IOException if the disk fails; this object must then be discarded
      */
     public Optional<Admission> attemptRejoin(@Nullable RecoverRequest recovery) throws IOException {
-        if (Files.getFileStore(member.store().getDataDirectory()).getUsableSpace() < MIN_FREE_BYTES) {
-            state = state.toBuilder().setPhase(Phase.PHASE_REJOINING).build();
-            return waitFor(
-                    "its disk is full",
-                    "free space on the file system of " + member.store().getDataDirectory());
+        // The recovery is published before the peers are asked, so a peer that abandons it later sees it here.
+        state = state.toBuilder()
+                .setRecoveryId(recovery == null ? 0 : recovery.getEpoch().getId())
+                .setDiskFull(environment.isDiskFull())
+                .build();
+        if (recovery != null) {
+            previous = null;
         }
-        if (previous != null && recovery == null && isDiskCurrent(previous)) {
+        if (state.getDiskFull()) {
+            state = state.toBuilder().setPhase(Phase.PHASE_REJOINING).build();
+            return waitFor("its disk is full", "free space on the file system of " + state.getDataDirectory());
+        }
+        if (previous != null && isDiskCurrent(previous)) {
             return prepareStart(state.getEpoch(), Math.max(state.getTerm(), previous.getTerm()));
         }
         boolean haveElectionsEnded = haveElectionsEnded();
-        List<NodeState> peers = member.peers()
-                .fetchStates(NodeStateRequest.getDefaultInstance(), ANSWER_TIMEOUT)
-                .join();
+        List<NodeState> peers = environment.fetchStates();
+        if (Histories.isRestoreBypassed(state, peers)) {
+            Epoch rejected = state.getEpoch().toBuilder().setRejected(true).build();
+            environment.writeHeader(rejected, voters);
+            state = state.toBuilder().setEpoch(rejected).build();
+            LOGGER.error("the restored backup is not applied, because other coordinators run with their own log");
+        }
         if (adoptVoters(voters.selectLatest(peers))) {
             return Optional.empty();
         }
@@ -104,7 +114,7 @@ public final class Rejoin {
                 .setPhase(selectPhase(state))
                 .setHasLeader(peers.stream().anyMatch(NodeState::getLeader))
                 .clearUnreachablePeers()
-                .addAllUnreachablePeers(member.selectPeers(voters).listMissingNames(peers))
+                .addAllUnreachablePeers(listUnreachableVoters(peers))
                 .build();
         if (state.getPhase() == Phase.PHASE_REPLACED) {
             return waitFor(
@@ -117,8 +127,14 @@ public final class Rejoin {
         if (!haveElectionsEnded) {
             return Optional.empty();
         }
-        RejoinRule rule = new RejoinRule(voters.listNames(), state, peers);
+        RejoinRule rule = new RejoinRule(voters.listNames(), voters.listNonVoterNames(), state, peers);
         return applyDecision(recovery == null ? rule.decideRejoin() : rule.decideRecovery(recovery));
+    }
+
+    private List<String> listUnreachableVoters(List<NodeState> peers) {
+        return RejoinRule.listMissingNames(voters.listNames(), peers).stream()
+                .filter(name -> !name.equals(state.getName()))
+                .toList();
     }
 
     private Optional<Admission> applyDecision(RejoinRule.Decision decision) throws IOException {
@@ -141,7 +157,7 @@ public final class Rejoin {
      * If it has missed a generation, another node may have had its Raft id meanwhile.
      */
     private boolean isDiskCurrent(NodeState synced) {
-        return voters.contains(member.getName())
+        return voters.contains(state.getName())
                 && voters.set().getGeneration() <= synced.getVoters().getGeneration() + 1
                 && state.getEpoch().equals(synced.getEpoch())
                 && LogPositions.ORDER.compare(state.getLastEntry(), synced.getLastEntry()) >= 0;
@@ -154,10 +170,10 @@ public final class Rejoin {
         }
         LOGGER.info("the voters of generation {} are {}", latest.set().getGeneration(), latest.listNames());
         if (!Epochs.isEmpty(state.getEpoch())) {
-            member.store().writeHeader(state.getEpoch(), latest.set());
+            environment.writeHeader(state.getEpoch(), latest);
         }
         voters = latest;
-        startNanos = System.nanoTime();
+        startNanos = environment.getNanoTime();
         state = state.toBuilder()
                 .setVoters(latest.set())
                 .setPhase(selectPhase(state))
@@ -166,7 +182,7 @@ public final class Rejoin {
     }
 
     private Phase selectPhase(NodeState disk) {
-        if (voters.contains(member.getName())) {
+        if (voters.contains(disk.getName())) {
             return Phase.PHASE_REJOINING;
         }
         return Epochs.isEmpty(disk.getEpoch()) && !disk.getDamaged() ? Phase.PHASE_STANDBY : Phase.PHASE_REPLACED;
@@ -177,8 +193,8 @@ public final class Rejoin {
      * answers. Once its election has timed out, it has either lost or been voted for by one that answers.
      */
     private boolean haveElectionsEnded() {
-        return member.config().coordinators().size() <= 3
-                || TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+        return voters.listNames().size() <= 3
+                || TimeUnit.NANOSECONDS.toMillis(environment.getNanoTime() - startNanos)
                         > 2 * RatisSettings.MAX_ELECTION_TIMEOUT_MS;
     }
 
@@ -186,10 +202,8 @@ public final class Rejoin {
         NodeState source = copy.source();
         setBlocker(Blockers.create("it is copying the log of " + source.getName(), "wait"));
         boolean isPreviousKept = state.getDamaged() || !state.getEpoch().equals(source.getEpoch());
-        try (LogDownload download =
-                LogDownload.ofLog(member.peers().getChannel(source.getName()), source.getIncarnation())) {
-            LogStore.Content content =
-                    member.store().replaceLog(download, last -> checkCopy(source, last), voters.set(), isPreviousKept);
+        try {
+            LogStore.Content content = environment.copyLog(source, voters, isPreviousKept);
             LOGGER.info(
                     "the disk ended at {}; the copy ends at {}",
                     LogPositions.describePosition(state.getLastEntry()),
@@ -200,27 +214,21 @@ public final class Rejoin {
         }
     }
 
-    private static Epoch checkCopy(NodeState source, LogPosition last) {
-        if (LogPositions.ORDER.compare(last, source.getLastEntry()) < 0) {
-            throw new UnavailableException("its log was truncated");
-        }
-        return source.getEpoch();
-    }
-
     private Optional<Admission> startEpoch(RejoinRule.StartEpoch start) throws IOException {
         Epoch epoch = start.epoch().toBuilder()
                 .setSearchVersion(state.getSearchVersion())
                 .setStart(state.getLastEntry())
+                .setStartTerm(start.term())
                 .build();
         LOGGER.info("starting epoch {} after {}", epoch.getNumber(), LogPositions.describePosition(epoch.getStart()));
         if (Epochs.isEmpty(state.getEpoch())) {
-            member.store().replaceLog(Collections.emptyIterator(), last -> epoch, voters.set(), true);
+            environment.createLog(epoch, voters);
         }
         return prepareStart(epoch, start.term());
     }
 
     private Optional<Admission> prepareStart(Epoch epoch, long term) throws IOException {
-        member.store().prepareStart(epoch, voters.set(), term, voters.getRaftId(member.getName()));
+        environment.prepareStart(epoch, voters, term);
         return Optional.of(new Admission(epoch, voters));
     }
 

@@ -29,6 +29,10 @@ import org.ldfi.cluster.store.LogPositions;
  *
  * <p>A standby that has become a voter joins like any coordinator with an empty disk. Only answers with the same voters
  * count. Their senders have left the Raft group of the replaced node, which can therefore form no majority any more.
+ * An emptied node forgets that it was replaced, so without a majority of logs the non-voters must confirm the voters.
+ *
+ * <p>A recovery stores its epoch only after a majority has left Raft for it. None of these can return by the second
+ * rule, and by the first it sees the source's recovery or its epoch. So the old epoch acknowledges nothing afterwards.
  */
 public final class RejoinRule {
     /** Orders logs from the least to the most advanced. */
@@ -36,6 +40,8 @@ public final class RejoinRule {
             .thenComparing(NodeState::getLastEntry, LogPositions.ORDER);
 
     private final List<String> names;
+    private final List<String> missingNonVoterNames;
+    private final List<NodeState> members;
     private final NodeState self;
     private final List<NodeState> answers;
     private final List<Epoch> storedEpochs;
@@ -60,11 +66,12 @@ public final class RejoinRule {
      * Creates the rule for one round of answers.
      *
      * @param names every voter, in the same order on each of them
+     * @param nonVoterNames every other node that may have become a voter
      * @param peers the other coordinators' answers, all requested after this coordinator last ran Raft
      */
-    RejoinRule(List<String> names, NodeState self, List<NodeState> peers) {
+    RejoinRule(List<String> names, List<String> nonVoterNames, NodeState self, List<NodeState> peers) {
         this.names = names;
-        List<NodeState> members = Stream.concat(
+        this.members = Stream.concat(
                         Stream.of(self),
                         peers.stream()
                                 .filter(peer -> peer.getPhase() != Phase.PHASE_STARTING)
@@ -72,6 +79,7 @@ public final class RejoinRule {
                                 .filter(peer -> peer.getMembership().equals(self.getMembership()))
                                 .filter(peer -> peer.getVoters().equals(self.getVoters())))
                 .toList();
+        this.missingNonVoterNames = listMissingNames(nonVoterNames, members);
         this.storedEpochs = members.stream().map(NodeState::getEpoch).toList();
         this.pendingRestores = Histories.listPendingRestores(members);
         this.answers = Histories.discardDivergedLogs(
@@ -86,11 +94,26 @@ public final class RejoinRule {
 
     Decision decideRejoin() {
         boolean isAnyActive = answers.stream().anyMatch(node -> node.getPhase() == Phase.PHASE_ACTIVE);
-        if (isAnyActive
-                && pendingRestores.stream().anyMatch(node -> node.getName().equals(self.getName()))) {
+        NodeState disk = members.get(0);
+        if (Histories.hasUnappliedBackup(disk, members)
+                && (isAnyActive || disk.getEpoch().getRejected())) {
             return waitFor(
-                    "its restored backup is not in use, because other coordinators run with their own log",
-                    "to apply the backup, stop every coordinator and then start them all; to keep the cluster's log, stop this coordinator and delete its data directory");
+                    "its restored backup is not in use, because other coordinators have run with their own log since",
+                    "to apply the backup, stop every coordinator and restore it again; to keep the cluster's log, stop this coordinator and delete its data directory");
+        }
+        for (NodeState peer : answers.subList(1, answers.size())) {
+            if (peer.getRecoveryId() != 0
+                    && storedEpochs.stream().noneMatch(epoch -> epoch.getId() == peer.getRecoveryId())) {
+                return waitFor(peer.getName() + " takes part in a recovery", "wait");
+            }
+        }
+        if (answers.size() == names.size()
+                && !hasLogMajority(answers, getMajority())
+                && !missingNonVoterNames.isEmpty()) {
+            String missingNames = String.join(", ", missingNonVoterNames);
+            return waitFor(
+                    "no majority of the coordinators has a log, and the log may be on " + missingNames,
+                    "start " + missingNames + " with the same cluster.json and version, with an empty disk if need be");
         }
         if (answers.size() == names.size() && !isAnyActive && !pendingRestores.isEmpty()) {
             return decideRestore();
@@ -105,9 +128,7 @@ public final class RejoinRule {
             return decideWithLeader(getEpochNumber(best));
         }
         if (getEpochNumber(best) == 0 && answers.stream().noneMatch(NodeState::getDamaged)) {
-            return self.getName().equals(names.get(0))
-                    ? startEpoch()
-                    : waitFor(names.get(0) + " has not created the log yet", "wait");
+            return decideCreation();
         }
         if (getEpochNumber(best) == 0) {
             return waitFor("no coordinator has an undamaged log", "restore a backup with 'ldfi cluster restore'");
@@ -118,7 +139,7 @@ public final class RejoinRule {
                 .sorted()
                 .toList();
         // A new epoch is on one disk only, until the others have copied it.
-        if (lostNames.size() >= getMajority() && !isEpochUnused(best)) {
+        if (lostNames.size() >= getMajority() && !isEpochNew(best.getEpoch())) {
             return waitFor(
                     "a majority of the coordinators have lost their logs (" + String.join(", ", lostNames)
                             + "), so acknowledged results may be missing from the others",
@@ -127,15 +148,42 @@ public final class RejoinRule {
         return best.getEpoch().getSearchVersion() == self.getSearchVersion() ? followSource(best) : decideUpgrade(best);
     }
 
-    /** Decides under an operator's recovery, which names the log to continue from and needs no quorum. */
+    /** Returns whether {@code epoch} has no entry, and supersedes every other log, also on the non-voters. */
+    private boolean isEpochNew(Epoch epoch) {
+        return Histories.isEpochUnused(epoch, members)
+                && storedEpochs.stream()
+                        .filter(other -> !other.getPending() && !Histories.isSameEpoch(epoch, other))
+                        .allMatch(other -> Epochs.isSuccessor(epoch, other));
+    }
+
+    /** Every node has answered, and the voters' disks are empty. */
+    private Decision decideCreation() {
+        if (self.getVoters().getGeneration() > 0
+                || members.stream()
+                        .anyMatch(node -> node.getHadLog() || node.getDamaged() || getEpochNumber(node) > 0)) {
+            return waitFor(
+                    "the cluster has had a log, but the data directory of every coordinator is empty",
+                    "start the coordinators with the data directories that hold the log, or run 'ldfi cluster restore';"
+                            + " to continue without any campaign, run 'ldfi cluster recover'");
+        }
+        return self.getName().equals(names.get(0))
+                ? startEpoch()
+                : waitFor(names.get(0) + " has not created the log yet", "wait");
+    }
+
+    /** Decides under an operator's recovery, which names the log to continue from. */
     Decision decideRecovery(RecoverRequest recovery) {
         Epoch epoch = recovery.getEpoch();
-        if (storedEpochs.stream().anyMatch(stored -> Epochs.isSuccessor(stored, epoch))
-                || Histories.isSameEpoch(storedEpochs.get(0), epoch)) {
+        if (!Histories.isEpochUnused(epoch, members)) {
             return decideRejoin();
         }
         if (self.getName().equals(recovery.getSource())) {
-            return new StartEpoch(epoch, findHighestTerm());
+            return answers.stream()
+                                    .filter(node -> node.getRecoveryId() == epoch.getId())
+                                    .count()
+                            >= getMajority()
+                    ? new StartEpoch(epoch, findHighestTerm())
+                    : waitFor("no majority of the coordinators takes part in the recovery yet", "wait");
         }
         return answers.stream()
                 .filter(node -> node.getPhase() == Phase.PHASE_ACTIVE && Histories.isSameEpoch(node.getEpoch(), epoch))
@@ -159,9 +207,23 @@ public final class RejoinRule {
                             + pendingRestores.stream().map(NodeState::getName).collect(Collectors.joining(", ")),
                     "stop the coordinators with the unwanted backup, and delete their data directories");
         }
+        if (answers.stream()
+                .map(NodeState::getEpoch)
+                .anyMatch(epoch -> pendingRestores.stream().allMatch(node -> isPossiblyLater(epoch, node)))) {
+            return waitFor(
+                    "the backup on " + source.getName() + " may have been restored before the last recovery",
+                    "to apply the backup, run 'ldfi cluster recover'; to keep the cluster's log, stop "
+                            + source.getName() + " and delete its data directory");
+        }
         return self.getName().equals(source.getName())
                 ? startEpoch()
                 : waitFor(source.getName() + " has not applied the restored backup yet", "wait");
+    }
+
+    /** Returns whether a recovery may have started {@code epoch} while {@code restored} had its backup already. */
+    private static boolean isPossiblyLater(Epoch epoch, NodeState restored) {
+        return epoch.getAbsentNamesList().contains(restored.getName())
+                && !Epochs.isSuccessor(restored.getEpoch(), epoch);
     }
 
     private StartEpoch startEpoch() {
@@ -197,10 +259,7 @@ public final class RejoinRule {
                     "its version of ldfi differs from that of " + String.join(", ", otherVersionNames),
                     "restart every coordinator with the same version");
         }
-        List<String> answeredNames = answers.stream().map(NodeState::getName).toList();
-        String missingNames = String.join(
-                ", ",
-                names.stream().filter(name -> !answeredNames.contains(name)).toList());
+        String missingNames = String.join(", ", listMissingNames(names, answers));
         return waitFor(
                 "it cannot verify that its disk is current without an answer from " + missingNames,
                 "start " + missingNames + " with the same cluster.json; if a disk or machine is lost, run 'ldfi cluster"
@@ -230,9 +289,21 @@ public final class RejoinRule {
         return names.size() / 2 + 1;
     }
 
-    private static boolean isEpochUnused(NodeState node) {
-        return getEpochNumber(node) > 0
-                && node.getLastEntry().equals(node.getEpoch().getStart());
+    /** Returns whether {@code majority} of {@code voters} have a log, so that one would know of a replacement. */
+    public static boolean hasLogMajority(List<NodeState> voters, int majority) {
+        return voters.stream()
+                        .filter(node ->
+                                getEpochNumber(node) > 0 && !node.getEpoch().getPending())
+                        .count()
+                >= majority;
+    }
+
+    /** Returns those of {@code names} that have no state in {@code states}. */
+    public static List<String> listMissingNames(List<String> names, List<NodeState> states) {
+        return names.stream()
+                .filter(name ->
+                        states.stream().noneMatch(state -> state.getName().equals(name)))
+                .toList();
     }
 
     private static long getEpochNumber(NodeState node) {

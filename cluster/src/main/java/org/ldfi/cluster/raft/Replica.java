@@ -31,14 +31,12 @@ import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.proto.CopyRequest;
-import org.ldfi.cluster.proto.Epoch;
 import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.rpc.Rpc;
 import org.ldfi.cluster.store.CommitMark;
-import org.ldfi.cluster.store.Epochs;
 import org.ldfi.cluster.store.LogPositions;
 import org.ldfi.cluster.thread.Threads;
 import org.slf4j.Logger;
@@ -94,7 +92,7 @@ public final class Replica implements Closeable {
                 .build();
         this.log = log;
         this.commitMark = member.store().openCommitMark();
-        this.scrubber = new Scrubber(member.store(), commitMark);
+        this.scrubber = new Scrubber(member.store(), commitMark, failure::complete);
         this.voterChange = new VoterChange(member, voters);
         this.stateMachine = new RatisStateMachine(
                 delegate,
@@ -213,23 +211,16 @@ public final class Replica implements Closeable {
         }
         monitors.forEach(monitor -> monitor.startProbe(division.getRaftLog().getLastCommittedIndex()));
         List<NodeState> peers = listPeerStates();
+        NodeState state = getState();
         for (NodeState peer : peers) {
-            if (isSupersededBy(peer)) {
+            if (Histories.isSupersededBy(state, peer)) {
                 throw new IOException(peer.getName() + " is in the later epoch "
                         + peer.getEpoch().getNumber());
             }
         }
-        voterChange.checkVoters(getState(), peers, this::appendEntry);
+        voterChange.checkVoters(state, peers, this::appendEntry);
         reconnectors.forEach(Reconnector::checkPeer);
         checkProgress(peers);
-    }
-
-    /** A diverged epoch wins only if a majority runs it, which its leader shows. */
-    private boolean isSupersededBy(NodeState peer) {
-        Epoch own = identity.getEpoch();
-        Epoch other = peer.getEpoch();
-        boolean isDiverged = !Histories.isSameEpoch(own, other) && !Epochs.isSuccessor(own, other);
-        return Epochs.isSuccessor(other, own) ? !other.getPending() : isDiverged && peer.getLeader();
     }
 
     /** Heartbeats continue while a disk or a replication stream is stuck, so Raft itself would never react. */
@@ -285,6 +276,10 @@ public final class Replica implements Closeable {
     }
 
     private CompletableFuture<RaftClientReply> submitEntry(ByteString entry) {
+        // A recovery by a majority of the next voters would not stop a majority of these.
+        if (findNextVoters().isPresent()) {
+            return CompletableFuture.failedFuture(new UnavailableException("the voters are changing"));
+        }
         try {
             return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
                     .setClientId(clientId)

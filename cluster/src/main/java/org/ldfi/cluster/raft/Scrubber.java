@@ -5,21 +5,19 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cluster.store.CommitMark;
 import org.ldfi.cluster.store.DamagedLogException;
 import org.ldfi.cluster.store.LogStore;
 import org.ldfi.cluster.thread.Threads;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Verifies the log in the background while Ratis runs, so that damage is repaired before the files are needed. It also
  * syncs the {@link CommitMark}.
  */
 final class Scrubber implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
     private static final long TICK_S = 1;
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -31,13 +29,16 @@ final class Scrubber implements AutoCloseable {
 
     private final LogStore store;
     private final CommitMark mark;
+    private final Consumer<Throwable> failureListener;
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(Threads.createFactory("scrub"));
     private volatile long nextPassNanos = System.nanoTime() + MIN_INTERVAL_NANOS;
     private volatile @Nullable IOException damage;
     private int failureCount;
 
-    Scrubber(LogStore store, CommitMark mark) {
+    /** {@code failureListener} receives each failure to write or sync {@code mark}. */
+    Scrubber(LogStore store, CommitMark mark, Consumer<Throwable> failureListener) {
+        this.failureListener = failureListener;
         this.store = store;
         this.mark = mark;
     }
@@ -61,7 +62,7 @@ final class Scrubber implements AutoCloseable {
             mark.advanceMark(term, -1);
             mark.syncMark();
         } catch (IOException e) {
-            LOGGER.debug("cannot write the commit mark", e);
+            failureListener.accept(new IOException("cannot sync the commit mark, log/commit: " + e, e));
         }
         long startNanos = System.nanoTime();
         if (startNanos - nextPassNanos < 0) {

@@ -54,12 +54,13 @@ final class SnapshotWriter extends SimpleStateMachineStorage implements AutoClos
                 if (position.getIndex() > getLatestPosition().getIndex() || (isRewritten && position.getIndex() >= 0)) {
                     writeFile(position, snapshot);
                 }
-                result.complete(getLatestPosition());
-            } catch (IOException | RuntimeException e) {
+            } catch (IOException | RuntimeException | Error e) {
                 LOGGER.error(
                         "cannot write the snapshot of {}: {}", LogPositions.describePosition(position), e.toString());
                 result.completeExceptionally(e);
+                return;
             }
+            result.complete(getLatestPosition());
         });
         return result;
     }

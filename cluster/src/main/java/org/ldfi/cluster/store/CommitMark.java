@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.ldfi.files.Checksums;
+import org.ldfi.files.SyncedFiles;
 
 /**
  * A checksummed record of an index up to which the log is synced and committed, and of a term that has been reached.
@@ -29,7 +30,10 @@ public final class CommitMark implements Closeable {
 
     CommitMark(Path file) throws IOException {
         value = readValue(file);
-        channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        // After a failed sync the page cache may hold a value that the disk lacks, and a new file's name is unsynced.
+        byte[] content = encodeValue(value).array();
+        SyncedFiles.writeFile(file, output -> output.write(content));
+        channel = FileChannel.open(file, StandardOpenOption.WRITE);
     }
 
     static Value readValue(Path file) throws IOException {
@@ -39,16 +43,20 @@ public final class CommitMark implements Closeable {
         return isValid ? new Value(content.getLong(), content.getLong()) : new Value(0, -1);
     }
 
+    private static ByteBuffer encodeValue(Value value) {
+        ByteBuffer content = ByteBuffer.allocate(VALUE_BYTES + Integer.BYTES)
+                .putLong(value.term())
+                .putLong(value.index());
+        return content.putInt(Checksums.computeChecksum(content.slice(0, VALUE_BYTES)))
+                .flip();
+    }
+
     /** Raises the recorded term and index to at least the given ones. */
     public synchronized void advanceMark(long term, long index) throws IOException {
         Value next = new Value(Math.max(term, value.term()), Math.max(index, value.index()));
         if (!next.equals(value)) {
             value = next;
-            ByteBuffer content = ByteBuffer.allocate(VALUE_BYTES + Integer.BYTES)
-                    .putLong(next.term())
-                    .putLong(next.index());
-            content.putInt(Checksums.computeChecksum(content.slice(0, VALUE_BYTES)));
-            channel.write(content.flip(), 0);
+            channel.write(encodeValue(next), 0);
             isDirty.set(true);
         }
     }

@@ -4,11 +4,15 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -21,20 +25,26 @@ import org.ldfi.cluster.proto.VoterSet;
 import org.ldfi.files.DirectoryLock;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's data directory, locked by this process. While Ratis runs, its files must not be changed.
  *
  * <p>{@code log/} holds a header, a {@link CommitMark} and the directory of Ratis. A replacement is written to {@code log.incoming/}, synced
- * and renamed to {@code log.ready/}; from then on the replacement completes, after a crash too.
+ * and renamed to {@code log.ready/}, or to {@code log.superseding/} if the previous log is kept. From then on the
+ * replacement completes, after a crash too; until then the previous log is unchanged.
  */
 public final class LogStore implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final String LOG_DIRECTORY_NAME = "log";
+    private static final String SUPERSEDED_PREFIX = "superseded-";
     private static final String RAFT_DIRECTORY_NAME = "raft";
 
     private final Path dataDirectory;
     private final Path logDirectory;
     private final Path readyDirectory;
+    private final Path supersedingDirectory;
     private final ClusterConfig config;
     private final HeaderFile headerFile;
     private final DirectoryLock lock;
@@ -46,9 +56,10 @@ public final class LogStore implements Closeable {
     }
 
     public LogStore(Path dataDirectory, ClusterConfig config) throws IOException {
-        this.dataDirectory = Files.createDirectories(dataDirectory.toAbsolutePath());
+        this.dataDirectory = SyncedFiles.createPrivateDirectory(dataDirectory.toAbsolutePath());
         this.logDirectory = this.dataDirectory.resolve(LOG_DIRECTORY_NAME);
         this.readyDirectory = this.dataDirectory.resolve("log.ready");
+        this.supersedingDirectory = this.dataDirectory.resolve("log.superseding");
         this.config = config;
         this.headerFile = new HeaderFile(logDirectory, config);
         this.lock = DirectoryLock.acquire(dataDirectory);
@@ -56,14 +67,29 @@ public final class LogStore implements Closeable {
 
     /** Returns whether {@code dataDirectory}, which need not be locked, holds a restored backup that is not in use. */
     public static boolean hasPendingRestore(Path dataDirectory, ClusterConfig config) {
+        return findHeader(dataDirectory, config)
+                .filter(header -> header.getEpoch().getPending())
+                .isPresent();
+    }
+
+    /** Returns the header in {@code dataDirectory}, which need not be locked, if it is intact and of this cluster. */
+    public static Optional<StoreHeader> findHeader(Path dataDirectory, ClusterConfig config) {
         Path directory = dataDirectory.resolve(LOG_DIRECTORY_NAME);
         try {
-            return new HeaderFile(directory, config)
-                    .readHeader(getUnstartedFiles(directory))
-                    .getEpoch()
-                    .getPending();
+            return Optional.of(new HeaderFile(directory, config).readHeader(getUnstartedFiles(directory)));
         } catch (IOException | InputException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns whether {@code dataDirectory}, which need not be locked, holds a present or a superseded log. */
+    public static boolean hasAnyLog(Path dataDirectory) throws IOException {
+        if (!Files.isDirectory(dataDirectory)) {
             return false;
+        }
+        try (Stream<Path> paths = Files.list(dataDirectory)) {
+            return paths.map(path -> path.getFileName().toString())
+                    .anyMatch(name -> name.equals(LOG_DIRECTORY_NAME) || name.startsWith(SUPERSEDED_PREFIX));
         }
     }
 
@@ -98,17 +124,35 @@ public final class LogStore implements Closeable {
      * @throws InputException if the log belongs to another cluster or format version
      */
     public Content inspectLog() throws IOException {
-        Files.createDirectories(dataDirectory);
+        SyncedFiles.createPrivateDirectory(dataDirectory);
         SyncedFiles.deleteTree(getIncomingDirectory());
         completeReplacement();
+        restrictAccess();
         if (!Files.exists(logDirectory)) {
             return Content.EMPTY;
         }
         Content content = scanLog(true);
+        SyncedFiles.deleteTemporaryFiles(headerFile.getPath());
         RaftFiles files = findRaftFiles();
         SyncedFiles.deleteTree(files.getTemporaryDirectory());
         files.getSnapshots().deleteTemporaryFiles();
         return content;
+    }
+
+    /** The data directory itself may be a mount point of another owner, so its subdirectories are restricted. */
+    private void restrictAccess() throws IOException {
+        SyncedFiles.createPrivateDirectory(dataDirectory.resolve("archive"));
+        try (DirectoryStream<Path> paths =
+                Files.newDirectoryStream(dataDirectory, "{log,archive," + SUPERSEDED_PREFIX + "*}")) {
+            for (Path path : paths) {
+                try {
+                    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+                } catch (FileSystemException e) {
+                    // Some network file systems have fixed permissions, and the log on them must stay usable.
+                    LOGGER.warn("cannot make {} accessible to its owner alone: {}", path, e.toString());
+                }
+            }
+        }
     }
 
     /** Verifies the log without changing it. While Ratis runs, a file that it deletes meanwhile may fail the check. */
@@ -140,6 +184,7 @@ public final class LogStore implements Closeable {
 
     /** Opens the mark of the present log for writing. */
     public CommitMark openCommitMark() throws IOException {
+        SyncedFiles.deleteTemporaryFiles(getCommitMarkFile());
         return new CommitMark(getCommitMarkFile());
     }
 
@@ -154,16 +199,13 @@ public final class LogStore implements Closeable {
             throws IOException {
         Path incoming = getIncomingDirectory();
         try {
-            RaftFiles files = getUnstartedFiles(incoming);
+            RaftFiles files = getUnstartedFiles(SyncedFiles.createPrivateDirectory(incoming));
             LogPosition last = new LogPartWriter(files).write(parts);
             Epoch epoch = createEpoch.apply(last);
             files.writeMetadata(Math.max(last.getTerm(), readTermOrZero()), "");
             new HeaderFile(incoming, config).writeHeader(epoch, voters);
             SyncedFiles.syncTree(incoming);
-            if (isPreviousKept) {
-                archiveLog();
-            }
-            SyncedFiles.moveFile(incoming, readyDirectory);
+            SyncedFiles.moveFile(incoming, isPreviousKept ? supersedingDirectory : readyDirectory);
             completeReplacement();
             return new Content(epoch, voters, last.getTerm(), last);
         } finally {
@@ -174,7 +216,7 @@ public final class LogStore implements Closeable {
     /** Renames the log to {@code superseded-TIME/}, which leaves the disk empty. */
     public void archiveLog() throws IOException {
         if (Files.exists(logDirectory)) {
-            SyncedFiles.moveFile(logDirectory, dataDirectory.resolve("superseded-" + System.currentTimeMillis()));
+            SyncedFiles.moveFile(logDirectory, dataDirectory.resolve(SUPERSEDED_PREFIX + System.currentTimeMillis()));
         }
     }
 
@@ -208,6 +250,10 @@ public final class LogStore implements Closeable {
     }
 
     private void completeReplacement() throws IOException {
+        if (Files.exists(supersedingDirectory)) {
+            archiveLog();
+            SyncedFiles.moveFile(supersedingDirectory, logDirectory);
+        }
         if (Files.exists(readyDirectory)) {
             SyncedFiles.deleteTree(logDirectory);
             SyncedFiles.moveFile(readyDirectory, logDirectory);

@@ -45,7 +45,7 @@ class RejoinRuleTest {
             List<NodeState> answers = nodes.stream()
                     .filter(node -> !node.equals(self) && random.nextInt(5) > 0)
                     .toList();
-            Decision decision = new RejoinRule(listNames(count), self, answers).decideRejoin();
+            Decision decision = new RejoinRule(listNames(count), List.of(), self, answers).decideRejoin();
             if (!(decision instanceof Wait)) {
                 startCount++;
                 NodeState log = decision instanceof Copy copy ? copy.source() : self;
@@ -96,10 +96,12 @@ class RejoinRuleTest {
         List<NodeState> answers = new ArrayList<>(IntStream.of(1, 2, 3)
                 .mapToObj(index -> activateNode(createRestarted(index, 5, 50), false))
                 .toList());
-        assertThat(new RejoinRule(listNames(5), self, answers).decideRejoin()).isInstanceOf(Wait.class);
+        assertThat(new RejoinRule(listNames(5), List.of(), self, answers).decideRejoin())
+                .isInstanceOf(Wait.class);
 
         answers.set(2, activateNode(answers.get(2), true));
-        assertThat(new RejoinRule(listNames(5), self, answers).decideRejoin()).isEqualTo(new Copy(answers.get(2), 5));
+        assertThat(new RejoinRule(listNames(5), List.of(), self, answers).decideRejoin())
+                .isEqualTo(new Copy(answers.get(2), 5));
     }
 
     @Test
@@ -115,14 +117,20 @@ class RejoinRuleTest {
     @Test
     void aMajorityOfEmptyDisksWaitsUntilTheOperatorNamesASource() {
         NodeState survivor = createRestarted(2, 3, 40);
-        RejoinRule rule = new RejoinRule(listNames(3), survivor, List.of(createEmpty(0), createEmpty(1)));
+        RejoinRule rule = new RejoinRule(listNames(3), List.of(), survivor, List.of(createEmpty(0), createEmpty(1)));
 
         assertThat(((Wait) rule.decideRejoin()).blocker().getRemedy()).contains("cluster recover");
         Epoch recovered = Epochs.createSuccessor(List.of(EPOCH)).build();
-        assertThat(rule.decideRecovery(RecoverRequest.newBuilder()
-                        .setEpoch(recovered)
-                        .setSource("node-2")
-                        .build()))
+        RecoverRequest request = RecoverRequest.newBuilder()
+                .setEpoch(recovered)
+                .setSource("node-2")
+                .build();
+        NodeState source = survivor.toBuilder().setRecoveryId(recovered.getId()).build();
+        NodeState member =
+                createEmpty(0).toBuilder().setRecoveryId(recovered.getId()).build();
+        assertThat(new RejoinRule(listNames(3), List.of(), source, List.of(createEmpty(0))).decideRecovery(request))
+                .isInstanceOf(Wait.class);
+        assertThat(new RejoinRule(listNames(3), List.of(), source, List.of(member)).decideRecovery(request))
                 .isEqualTo(new StartEpoch(recovered, 3));
     }
 
@@ -252,7 +260,7 @@ class RejoinRuleTest {
     }
 
     private static Decision decideRejoin(NodeState self, NodeState... answers) {
-        return new RejoinRule(listNames(3), self, List.of(answers)).decideRejoin();
+        return new RejoinRule(listNames(3), List.of(), self, List.of(answers)).decideRejoin();
     }
 
     private static List<String> listNames(int count) {

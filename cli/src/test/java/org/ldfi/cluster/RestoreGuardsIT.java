@@ -1,0 +1,155 @@
+package org.ldfi.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.config.Voters;
+import org.ldfi.cluster.launch.ClusterReport;
+import org.ldfi.cluster.proto.Epoch;
+import org.ldfi.cluster.store.Epochs;
+import org.ldfi.cluster.store.LogPositions;
+import org.ldfi.cluster.store.LogStore;
+import org.ldfi.files.SyncedFiles;
+
+/** A restore is refused, or stays without effect, wherever it would discard more than it announces. */
+class RestoreGuardsIT {
+    private static final Path OLD_BACKUP = Path.of("cli/src/test/resources/org/ldfi/cluster/backup-v1.bin");
+    private static final String NAME = "coordinator-0";
+    private static final Epoch EPOCH =
+            Epochs.createSuccessor(List.of()).setStart(LogPositions.EMPTY).build();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aCoordinatorThatListensButDoesNotAnswerPreventsARestore() throws IOException {
+        TestCluster cluster = createCluster("--coordinators", 1);
+        int port = cluster.getDirectory().readConfig().getCoordinator(NAME).port();
+
+        try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            cluster.runClusterCommand("restore", OLD_BACKUP).assertRefused(NAME + " is running or paused");
+        }
+    }
+
+    @Test
+    void aBackupIsNeverAppliedOnceTheClusterHasRunWithoutIt() throws IOException {
+        TestCluster cluster = createCluster("--standbys", 0);
+        Path dataDirectory = cluster.getDirectory().getDataDirectory(NAME);
+        cluster.runClusterCommand("restore", OLD_BACKUP).assertExitCode(0);
+        Path restored = Files.move(dataDirectory, directory.resolve("restored"));
+        List<String> names = cluster.getDirectory().readConfig().listCoordinatorNames();
+        List<String> keys;
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            names.forEach(nodes::startNode);
+            cluster.awaitReport(ClusterReport::areCoordinatorsActive);
+            // This is the effect of a restore on a machine that is cut off from the others.
+            nodes.stopNode(NAME);
+            cluster.wipeDisk(NAME);
+            Files.move(restored, dataDirectory);
+            nodes.startNode(NAME);
+            cluster.awaitReport(report -> report.blockers().stream()
+                    .anyMatch(problem -> problem.reason().contains("backup is not in use")));
+            keys = Submissions.submitAll(cluster, "later", 1);
+        }
+
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            names.forEach(nodes::startNode);
+            assertThat(Submissions.listKeys(cluster)).isEqualTo(keys);
+        }
+    }
+
+    @Test
+    void aRestoreSkipsACoordinatorThatDoesNotKnowOfItsReplacement() throws IOException {
+        TestCluster cluster = createCluster();
+        ClusterConfig config = cluster.getDirectory().readConfig();
+        Voters first = Voters.ofFirstGeneration(config);
+        for (String name : config.listCoordinatorNames()) {
+            try (LogStore store = new LogStore(cluster.getDirectory().getDataDirectory(name), config)) {
+                Voters voters = name.equals(NAME) ? first : first.replaceVoter(NAME, "standby-0");
+                store.replaceLog(Collections.emptyIterator(), last -> EPOCH, voters.set(), false);
+            }
+        }
+
+        cluster.runClusterCommand("restore", OLD_BACKUP, "--name", NAME).assertRefused("does not vote");
+        assertThat(cluster.runClusterCommand("restore", OLD_BACKUP)
+                        .assertExitCode(0)
+                        .out())
+                .contains("Start coordinator-1");
+    }
+
+    @Test
+    void aReplacementOfTheLogThatEndsAtItsCommitLeavesThePreviousLog() throws IOException {
+        ClusterConfig config = createCluster().getDirectory().readConfig();
+        Voters voters = Voters.ofFirstGeneration(config);
+        Path dataDirectory = directory.resolve("data");
+        try (LogStore store = new LogStore(dataDirectory, config)) {
+            store.replaceLog(Collections.emptyIterator(), last -> EPOCH, voters.set(), false);
+            // A directory that is not empty fails the rename that commits the replacement.
+            List<Path> destinations =
+                    List.of(dataDirectory.resolve("log.ready"), dataDirectory.resolve("log.superseding"));
+            for (Path destination : destinations) {
+                Files.createDirectories(destination.resolve("entry"));
+            }
+            assertThatIOException()
+                    .isThrownBy(() -> store.replaceLog(Collections.emptyIterator(), last -> EPOCH, voters.set(), true));
+            for (Path destination : destinations) {
+                SyncedFiles.deleteTree(destination);
+            }
+
+            assertThat(store.inspectLog().epoch()).isEqualTo(EPOCH);
+        }
+    }
+
+    @Test
+    void aBackupOfFormatOneWithAFlippedBitInItsIndexIsRefused() throws IOException {
+        TestCluster cluster = createCluster("--coordinators", 1);
+        // The length and tag of the part, the length of the position, the tag and value of the term, and a tag precede
+        // it.
+        int indexOffset = "ldfi backup, format 1\n".length() + 6;
+        for (int bit = 0; bit < Byte.SIZE; bit++) {
+            byte[] content = Files.readAllBytes(OLD_BACKUP);
+            content[indexOffset] ^= (byte) (1 << bit);
+
+            cluster.runClusterCommand("restore", Files.write(directory.resolve("flipped"), content))
+                    .assertRefused("damaged");
+        }
+    }
+
+    @Test
+    void onlyItsOwnerCanReadABackupOrADataDirectory() throws IOException {
+        TestCluster cluster = createCluster("--coordinators", 1);
+        Path backup = directory.resolve("backup");
+        Path dataDirectory = Files.createDirectories(cluster.getDirectory().getDataDirectory(NAME));
+        Files.createDirectories(dataDirectory.resolve("archive"));
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            nodes.startNode(NAME);
+            cluster.awaitLeader();
+            cluster.runClusterCommand("backup", backup).assertExitCode(0);
+        }
+
+        assertThat(readPermissions(backup)).isEqualTo("rw-------");
+        assertThat(readPermissions(dataDirectory.resolve("log"))).isEqualTo("rwx------");
+        assertThat(readPermissions(dataDirectory.resolve("archive"))).isEqualTo("rwx------");
+    }
+
+    private static String readPermissions(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+    }
+
+    private TestCluster createCluster(Object... options) {
+        TestCluster cluster = new TestCluster(directory.resolve("cluster"));
+        cluster.runClusterCommand("init", options).assertExitCode(0);
+        return cluster;
+    }
+}

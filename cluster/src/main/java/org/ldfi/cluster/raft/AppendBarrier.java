@@ -1,0 +1,69 @@
+package org.ldfi.cluster.raft;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.ProtoUtils;
+
+/**
+ * Keeps a follower from acknowledging an entry that it has not synced.
+ *
+ * <p>Ratis 3.3.0 waits only for the entries that a request adds to its cache ({@code SegmentedRaftLog.appendImpl}). It
+ * answers a repeated request at once, although the first write may be in progress or may have failed.
+ */
+final class AppendBarrier implements InvocationHandler {
+    private final RaftServer server;
+    private CompletableFuture<?> previousReply = CompletableFuture.completedFuture(null);
+
+    private AppendBarrier(RaftServer server) {
+        this.server = server;
+    }
+
+    /** Returns the server that the transport calls in place of {@code server}. */
+    static RaftServer wrapServer(RaftServer server) {
+        return (RaftServer) Proxy.newProxyInstance(
+                RaftServer.class.getClassLoader(), new Class<?>[] {RaftServer.class}, new AppendBarrier(server));
+    }
+
+    @Override
+    public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+        // A heartbeat acknowledges no entry, and must not wait for the disk.
+        if (method.getName().equals("appendEntriesAsync")
+                && arguments[0] instanceof AppendEntriesRequestProto request
+                && request.getEntriesCount() > 0) {
+            return appendEntries(request);
+        }
+        try {
+            return method.invoke(server, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+        }
+    }
+
+    private synchronized CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
+            throws IOException {
+        RaftServer.Division division = server.getDivision(
+                ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()));
+        CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
+        // The flush index alone is too high while the truncation of an earlier request is queued.
+        if (!previousReply.isDone()) {
+            reply = reply.thenCombine(previousReply, (own, unused) -> own);
+        }
+        previousReply = reply;
+        return reply.thenApply(value -> checkSynced(value, division.getRaftLog()));
+    }
+
+    private static AppendEntriesReplyProto checkSynced(AppendEntriesReplyProto reply, RaftLog log) {
+        if (reply.getMatchIndex() > log.getFlushIndex()) {
+            throw new IllegalStateException("entry " + reply.getMatchIndex() + " is not synced");
+        }
+        return reply;
+    }
+}
