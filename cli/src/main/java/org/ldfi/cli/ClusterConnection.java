@@ -111,8 +111,8 @@ final class ClusterConnection implements AutoCloseable {
 
     private String findSpecification(PinnedTarget target) {
         return target.getSpecification().isEmpty()
-                ? findRegisteredSpec(target.getName())
-                        .filter(spec -> spec.computeDigest().equals(target.getDigest()))
+                ? new TargetRegistry(new ClusterDirectory(directory))
+                        .findSpec(target.getName(), target.getDigest())
                         .map(TargetSpec::toJson)
                         .orElse("")
                 : target.getSpecification();

@@ -40,8 +40,10 @@ public final class DirectoryTarget implements Target {
     public static TargetSpec readSpec(CampaignDirectory directory) {
         CampaignManifest manifest = directory.readManifest();
         if (manifest.targetSpec().isEmpty()) {
-            throw new InputException(directory.getPath() + ": only the cluster's workers know how to start target '"
-                    + manifest.targetSource() + "'; replay needs it as --target-command");
+            throw new InputException(
+                    directory.getPath() + ": the machine that wrote it lacked the campaign's registration of target '"
+                            + manifest.targetSource()
+                            + "'; name that target in this command, as MESH, --services or --target-command");
         }
         return TargetSpec.fromJson(manifest.targetSpec());
     }

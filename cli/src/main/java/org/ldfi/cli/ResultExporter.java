@@ -43,6 +43,7 @@ final class ResultExporter {
     private final RemainingWork remainingWork;
 
     private long injectedExperimentCount;
+    private boolean hasRealTimeRun;
     private long auditedSetCount;
     private long runSetCount;
     private long predictedSetCount;
@@ -88,6 +89,7 @@ final class ResultExporter {
         Judgement judgement = counted.judgement();
         injectedExperimentCount += experiment.faults().size() > 0 ? 1 : 0;
         remainingWork.countExperiment(experiment);
+        hasRealTimeRun |= judgement.isRealTime();
         auditedSetCount += counted.purpose() == Purpose.AUDIT ? 1 : 0;
         return new ExperimentRecord(
                 experiment.seed(),
@@ -157,7 +159,7 @@ final class ResultExporter {
     private CampaignResult.Scope createScope() {
         List<FaultKind> kinds = options.filter().kinds();
         OfferedKinds offered = targetSpec.isEmpty()
-                ? OfferedKinds.EMULATED
+                ? (hasRealTimeRun ? OfferedKinds.PROXIED : OfferedKinds.EMULATED)
                 : TargetSpec.fromJson(targetSpec).getOfferedKinds();
         return new CampaignResult.Scope(
                 summary.getTargetName(),

@@ -144,6 +144,23 @@ class ClusterCampaignIT {
                         .assertExitCode(ExitCode.FINDINGS));
     }
 
+    @Test
+    void findingsOfARegisteredMeshReplayAfterANewerOneHasItsName(@TempDir Path directory) throws IOException {
+        Path mesh = Files.copy(EXAMPLE, directory.resolve("mesh.yaml"));
+        Object[] register = {"cluster", "register-target", "--dir", cluster, "--name", "edited", mesh};
+        runLdfi(register).assertExitCode(ExitCode.OK);
+        String id = submitCampaign("--target", "edited", "--max-faults", 1);
+        runOnCluster("wait", id).assertExitCode(ExitCode.FINDINGS);
+        Files.writeString(mesh, Files.readString(CLEAN_SMALL));
+        runLdfi(register).assertExitCode(ExitCode.OK);
+
+        runOnCluster("export", id, "--output", output).assertExitCode(ExitCode.FINDINGS);
+
+        String findingId =
+                CampaignDirectory.open(output).readResult().findings().get(0).id();
+        runLdfi("replay", output, findingId).assertExitCode(ExitCode.OK);
+    }
+
     private static String submitCampaign(Object... arguments) {
         return runOnCluster("submit", arguments)
                 .assertExitCode(ExitCode.OK)

@@ -32,6 +32,9 @@ public record FailurePath(List<TraceNode> nodes, Cause cause) {
     /** Separates how a call to a real service failed from what that did to the request. */
     public static final String EFFECT_SEPARATOR = "; then ";
 
+    /** Starts the name of the root span of real services. The service of the request's first step follows. */
+    public static final String ENTRY_PREFIX = "request to ";
+
     /** Returns whether the tracer takes a span's {@code result} as a failure. */
     public static boolean isFailure(String result) {
         return FailureTracer.isFailure(result);

@@ -51,20 +51,34 @@ final class FailureTracer {
 
     /** Returns the innermost failed attempt on the first path that has one, although no failure reached {@code root}. */
     static @Nullable Cause traceHandledFailure(TraceNode root) {
-        return traceHandledFailure(root, "");
+        return traceHandledFailure(root, root, "");
     }
 
-    private static @Nullable Cause traceHandledFailure(TraceNode span, String caller) {
+    private static @Nullable Cause traceHandledFailure(TraceNode root, TraceNode span, String caller) {
         String callee = span.getKind() instanceof SpanKind.Rpc rpc ? SpanNames.getServiceName(rpc.instance()) : caller;
         for (TraceNode child : span.getChildren()) {
-            Cause cause = traceHandledFailure(child, callee);
+            Cause cause = traceHandledFailure(root, child, callee);
             if (cause != null) {
                 return cause;
             }
         }
         return span.getKind() instanceof SpanKind.Rpc && isFailure(span.getResult())
-                ? new Cause(Outcome.VIOLATION, caller, maskIds(span), FailurePath.ATTEMPT_FAILED)
+                ? new Cause(
+                        Outcome.VIOLATION, findCaller(root, span, caller), maskIds(span), FailurePath.ATTEMPT_FAILED)
                 : null;
+    }
+
+    /**
+     * Returns the service that sent {@code attempt}, which is under a handler of {@code enclosingService}. The root of real services
+     * stands for the handlers of all steps, and only the service of the first step has the empty name.
+     */
+    private static String findCaller(TraceNode root, TraceNode attempt, String enclosingService) {
+        String instance = InjectionPoints.findRootCaller(attempt);
+        if (instance == null || !root.getName().startsWith(FailurePath.ENTRY_PREFIX)) {
+            return enclosingService;
+        }
+        String caller = SpanNames.getServiceName(instance);
+        return root.getName().equals(FailurePath.ENTRY_PREFIX + caller) ? enclosingService : caller;
     }
 
     /** Descends one level from the root, or returns the cause if it is a final check or the root itself. */
@@ -100,7 +114,7 @@ final class FailureTracer {
                 Cause cause = createCause(SpanNames.getCallName(node.getName()), FailurePath.NO_ATTEMPT_SUCCEEDED);
                 TraceNode delay = findDelayingCall(node);
                 return cause.refine(
-                        service,
+                        findCaller(path.get(0), node, service),
                         maskIds(node),
                         delay == null ? cause.mechanism() : FailurePath.WAITED_FOR + maskIds(delay));
             }

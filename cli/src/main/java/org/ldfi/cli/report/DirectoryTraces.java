@@ -23,7 +23,7 @@ final class DirectoryTraces {
         if (encodedSpec.isEmpty()) {
             return action.apply(
                     TraceSource.ofUnavailableTarget(
-                            "only the cluster's workers can start the target; give it to 'ldfi report' or 'ldfi replay' as --target-command"));
+                            "this machine lacked the target's registration; name the target in 'ldfi report' or 'ldfi replay'"));
         }
         TargetSpec spec = TargetSpec.fromJson(encodedSpec);
         if (spec.runsCommands() && !mayRunCommands) {

@@ -2,7 +2,10 @@ package org.ldfi.cli.report;
 
 import static org.ldfi.report.text.Formats.sanitizeText;
 
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -68,12 +71,17 @@ public final class ReportOptions {
         givenAcceptances = acceptedFile == null ? List.of() : AcceptedFindingsFile.read(acceptedFile);
         if (baselinePath != null) {
             pendingComparison = Comparison.createPending(CampaignDirectory.open(baselinePath));
-            if (baselinePath
-                    .toAbsolutePath()
-                    .normalize()
-                    .equals(outputPath.toAbsolutePath().normalize())) {
+            if (isSameDirectory(baselinePath, outputPath)) {
                 throw new InputException("--baseline " + baselinePath + " is the output directory itself");
             }
+        }
+    }
+
+    private static boolean isSameDirectory(Path existingPath, Path otherPath) {
+        try {
+            return Files.exists(otherPath) && Files.isSameFile(existingPath, otherPath);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

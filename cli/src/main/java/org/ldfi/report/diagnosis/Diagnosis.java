@@ -31,10 +31,10 @@ public record Diagnosis(
         return new Diagnosis(null, null, limitation, List.of());
     }
 
-    /** Returns the real service that received the request, if the diagnosis shows one of its calls. */
+    /** Returns the real service that received the request's first step, if the diagnosis names it. */
     public Optional<String> findEntryService() {
         return Stream.ofNullable(root)
-                .flatMap(node -> node.children().stream())
+                .flatMap(node -> Stream.concat(Stream.of(node), node.children().stream()))
                 .map(Node::caller)
                 .filter(caller -> !caller.isEmpty())
                 .findFirst();
@@ -70,7 +70,7 @@ public record Diagnosis(
 
     /**
      * @param instance the callee of a call; otherwise empty
-     * @param caller the service that made a call to a real service; otherwise empty
+     * @param caller the service that made a call to a real service, or at the root the entry service; otherwise empty
      * @param request the method and path of such a call
      * @param failing null if only the passing run has the span
      * @param passing null if only the failing run has the span

@@ -73,11 +73,14 @@ final class DiagnosisBuilder {
         TraceNode span = node.getSpan();
         RunNode run = Objects.requireNonNullElse(node.failing, node.passing);
         Exchange exchange = run.isCall() ? exchangesByPath.get(run.site().path()) : null;
+        String entryService = node.parent == null && span.getName().startsWith(FailurePath.ENTRY_PREFIX)
+                ? span.getName().substring(FailurePath.ENTRY_PREFIX.length())
+                : "";
         return new Node(
                 getKind(span.getKind()),
                 node.parent == null ? "request" : describeSpan(span),
                 span.getKind() instanceof SpanKind.Rpc rpc ? rpc.instance() : "",
-                exchange == null ? "" : exchange.caller(),
+                exchange == null ? entryService : exchange.caller(),
                 exchange == null ? "" : ExchangeText.describeRequest(exchange),
                 toObservation(node.failing),
                 toObservation(node.passing),

@@ -49,6 +49,17 @@ class EarlierFindingsTest {
     }
 
     @Test
+    void baselineThatLinksToTheOutputDirectoryIsRefused() throws IOException {
+        Run monday = campaigns.runMesh("monday", MESH);
+        Path link = Files.createSymbolicLink(campaigns.root().resolve("latest"), monday.path());
+
+        campaigns
+                .runMesh("monday", MESH, "--baseline", link)
+                .invocation()
+                .assertRefused("is the output directory itself");
+    }
+
+    @Test
     void findingThatStillFailsReplaysByAPrefix() {
         Run monday = campaigns.runMesh("monday", MESH, "--max-faults", 2);
 

@@ -1,11 +1,15 @@
 package org.ldfi.cluster.config;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.ldfi.model.InputException;
 import org.ldfi.targets.TargetSpec;
@@ -27,13 +31,33 @@ public record TargetRegistry(ClusterDirectory directory) {
 
     public void registerTarget(String name, TargetSpec spec) throws IOException {
         Path file = getFile(name);
-        Files.createDirectories(directory.getTargetsDirectory());
-        ConfigFiles.write(
-                file, new Registration(FORMAT_VERSION, JsonMapper.shared().readTree(spec.toJson())));
+        Path copy = getCopy(name, spec.computeDigest());
+        Files.createDirectories(Objects.requireNonNull(copy.getParent()));
+        Registration registration =
+                new Registration(FORMAT_VERSION, JsonMapper.shared().readTree(spec.toJson()));
+        ConfigFiles.write(copy, registration);
+        ConfigFiles.write(file, registration);
     }
 
     public Optional<TargetSpec> findSpec(String name) {
-        Path file = getFile(name);
+        return readSpec(getFile(name));
+    }
+
+    /** Returns the target with {@code digest} that is or was registered as {@code name}. */
+    public Optional<TargetSpec> findSpec(String name, String digest) {
+        Predicate<TargetSpec> hasDigest = spec -> spec.computeDigest().equals(digest);
+        return findSpec(name)
+                .filter(hasDigest)
+                .or(() -> readSpec(getCopy(name, digest)).filter(hasDigest));
+    }
+
+    /** The copy outlives a later registration of {@code name}, so that the findings of earlier campaigns replay. */
+    private Path getCopy(String name, String digest) {
+        UUID key = UUID.nameUUIDFromBytes((name + " " + digest).getBytes(StandardCharsets.UTF_8));
+        return directory.getTargetsDirectory().resolve("versions").resolve(key + SUFFIX);
+    }
+
+    private static Optional<TargetSpec> readSpec(Path file) {
         if (!Files.exists(file)) {
             return Optional.empty();
         }
