@@ -166,7 +166,7 @@ public final class InjectionPoints {
             return endsConnection || kind == FaultKind.STALL_RESPONSE;
         }
         boolean hasRequest = !name.startsWith(formatWebSocketName(instance, false))
-                && !name.startsWith(formatDeliveryName(instance) + "@");
+                && !name.startsWith(formatDeliveryName(instance));
         return endsConnection || kind == FaultKind.DROP_RESPONSE || (hasRequest && kind == FaultKind.DROP_REQUEST);
     }
 

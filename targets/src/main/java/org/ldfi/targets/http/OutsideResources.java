@@ -7,6 +7,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -14,10 +15,13 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds, in Linux's {@code /proc}, the databases and files that processes hold open outside their copy of the system. */
 final class OutsideResources {
     private static final Pattern STATELESS_FILE = Pattern.compile("/(proc|sys)/.*|.*/hsperfdata_.*|.*\\.log");
+    private static final String CLOSED_SOCKET = "socket:[0]";
+    private static final Pattern FIELD_SEPARATOR = Pattern.compile(" +");
     private static final String LISTENING_STATE = "0A";
 
     private final Set<String> socketNames = new HashSet<>();
@@ -26,7 +30,7 @@ final class OutsideResources {
     /** A row of {@code /proc/net/tcp}. */
     private record TcpSocket(String name, int localPort, int remotePort, boolean isListening) {
         static TcpSocket parse(String row) {
-            String[] fields = row.strip().split("\\s+", -1);
+            String[] fields = FIELD_SEPARATOR.split(row.strip(), 11);
             return new TcpSocket(
                     "socket:[" + fields[9] + "]",
                     parsePort(fields[1]),
@@ -45,12 +49,7 @@ final class OutsideResources {
     static SortedSet<String> findResources(List<ProcessHandle> processes, Set<Integer> ownPorts, Path ownDirectory)
             throws IOException {
         OutsideResources finder = new OutsideResources();
-        for (ProcessHandle process : processes) {
-            File[] descriptors = new File("/proc/" + process.pid() + "/fd").listFiles();
-            for (File descriptor : Objects.requireNonNullElse(descriptors, new File[0])) {
-                finder.addDescriptor(descriptor.toPath(), ownDirectory);
-            }
-        }
+        listDescriptors(processes).forEach(descriptor -> finder.addDescriptor(descriptor, ownDirectory));
         finder.addConnections(new HashSet<>(ownPorts));
         return finder.resources;
     }
@@ -73,17 +72,62 @@ final class OutsideResources {
         }
     }
 
-    private void addConnections(Set<Integer> ownPorts) throws IOException {
+    /**
+     * Returns whether {@code processes} hold the connection from {@code callerPort} to {@code proxyPort}. Returns null if that is
+     * unknown, because it has closed, or because they do not listen on {@code serverPort} themselves, as with a container.
+     */
+    static @Nullable Boolean isConnectionOwner(
+            List<ProcessHandle> processes, int serverPort, int callerPort, int proxyPort) {
+        Set<String> names = new HashSet<>();
+        for (Path descriptor : listDescriptors(processes)) {
+            try {
+                names.add(Files.readSymbolicLink(descriptor).toString());
+            } catch (IOException e) {
+                // The descriptor has been closed meanwhile.
+            }
+        }
+        List<TcpSocket> sockets;
+        try {
+            sockets = listSockets();
+        } catch (IOException e) {
+            return null;
+        }
+        boolean isServer = sockets.stream()
+                .anyMatch(socket ->
+                        socket.isListening() && socket.localPort() == serverPort && names.contains(socket.name()));
+        return sockets.stream()
+                .filter(socket -> socket.localPort() == callerPort
+                        && socket.remotePort() == proxyPort
+                        && !socket.name().equals(CLOSED_SOCKET))
+                .map(socket -> names.contains(socket.name()))
+                .filter(isOwner -> isOwner || isServer)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static List<Path> listDescriptors(List<ProcessHandle> processes) {
+        return processes.stream()
+                .map(process -> new File("/proc/" + process.pid() + "/fd").listFiles())
+                .filter(Objects::nonNull)
+                .flatMap(Arrays::stream)
+                .map(File::toPath)
+                .toList();
+    }
+
+    private static List<TcpSocket> listSockets() throws IOException {
         List<TcpSocket> sockets = new ArrayList<>();
         for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
             if (Files.isReadable(table)) {
-                Files.readAllLines(table).stream()
-                        .skip(1)
-                        .map(TcpSocket::parse)
-                        .filter(socket -> socketNames.contains(socket.name()))
-                        .forEach(sockets::add);
+                Files.readAllLines(table).stream().skip(1).map(TcpSocket::parse).forEach(sockets::add);
             }
         }
+        return sockets;
+    }
+
+    private void addConnections(Set<Integer> ownPorts) throws IOException {
+        List<TcpSocket> sockets = listSockets().stream()
+                .filter(socket -> socketNames.contains(socket.name()))
+                .toList();
         sockets.stream().filter(TcpSocket::isListening).forEach(socket -> ownPorts.add(socket.localPort()));
         sockets.stream()
                 .filter(socket -> !ownPorts.contains(socket.localPort()) && !ownPorts.contains(socket.remotePort()))

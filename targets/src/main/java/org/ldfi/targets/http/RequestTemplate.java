@@ -210,11 +210,21 @@ record RequestTemplate(
             HttpRequest.Builder builder = HttpRequest.newBuilder(
                             URI.create(baseUrl + fillText(path, values, (match, value) -> escapeUrl(value))))
                     .method(method, HttpRequest.BodyPublishers.ofString(filledBody));
-            headers.forEach((name, text) -> builder.header(name, fillText(text, values, (match, value) -> value)));
+            headers.forEach((name, text) ->
+                    builder.header(name, checkHeader(name, fillText(text, values, (match, value) -> value))));
             return new FilledRequest(builder, filledBody);
         } catch (IllegalArgumentException e) {
             throw node.createError("invalid request: " + Secrets.maskSecrets(String.valueOf(e.getMessage())));
         }
+    }
+
+    /** Returns {@code value}. The JDK's client would send each character above ASCII as a question mark. */
+    private String checkHeader(String name, String value) {
+        if (!StandardCharsets.US_ASCII.newEncoder().canEncode(value)) {
+            throw node.createError("invalid request: the value of the header '" + name
+                    + "' has a character that is not ASCII; percent-encode it, or send it in the path or body");
+        }
+        return value;
     }
 
     /** A saved value outside a JSON string is JSON itself, such as an array, and stays as it is. */

@@ -109,6 +109,11 @@ final class ServiceNaming implements CallNaming {
                     + CallNames.INSTANCE_INFIX
                     + instance.name().substring(instance.name().lastIndexOf('.') + 1);
         }
+        return formatCommandName(name, body);
+    }
+
+    @Override
+    public String formatCommandName(String name, byte[] body) {
         return isNamedByBody || names.isNamedByBody(name)
                 ? names.applyMasks(name + "." + MessageMasks.computeDigest(MessageMasks.maskBody(body)))
                 : name;

@@ -1,8 +1,11 @@
 package org.ldfi.targets.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.core.JsonPointer;
@@ -21,5 +24,13 @@ class StepClientTest {
     void savedNumberKeepsItsDigits(String json, String pointer, String expectedText) {
         assertThat(StepClient.readField(json.getBytes(StandardCharsets.UTF_8), JsonPointer.compile(pointer)))
                 .isEqualTo(expectedText);
+    }
+
+    @Test
+    void headerValueThatIsNotAsciiIsRefused() {
+        String text =
+                "version: 1\nservices: {shop: {start: 'true'}}\nrequest: {service: shop, path: /, headers: {X-Customer: José}}";
+        assertThatThrownBy(() -> ServicesReader.parse(text, "services.yaml", Path.of(".")))
+                .hasMessageContaining("'X-Customer' has a character that is not ASCII");
     }
 }

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
+import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -33,6 +34,7 @@ final class Attempt {
     private final @Nullable MessageRecorder request;
     private final long startNanos;
     private @Nullable MessageRecorder response;
+    private ByteString commandWords = ByteString.EMPTY;
     private long endNanos = Long.MAX_VALUE;
     private long handlerEndNanos = Long.MAX_VALUE;
     private CallerState callerState = CallerState.WAITING;
@@ -92,6 +94,13 @@ final class Attempt {
             if (recorder != null && part instanceof HttpContent content) {
                 run.remainingBodyBytes -= recorder.recordContent(content, run.remainingBodyBytes);
             }
+        }
+    }
+
+    /** Records the words of a command, which stand for its body. */
+    void recordWords(ByteString words) {
+        synchronized (run) {
+            commandWords = words;
         }
     }
 
@@ -189,7 +198,7 @@ final class Attempt {
 
     Message getRequest() {
         synchronized (run) {
-            return request == null ? Message.NONE : request.toMessage();
+            return request == null ? Message.ofCommand(commandWords) : request.toMessage();
         }
     }
 

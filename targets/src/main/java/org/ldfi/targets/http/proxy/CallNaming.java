@@ -28,6 +28,11 @@ public interface CallNaming {
      */
     String formatCallName(String method, String target, byte[] body);
 
+    /** Returns the name of a command, which is {@code callName} unless such commands race and {@code words} must tell them apart. */
+    default String formatCommandName(String callName, byte[] words) {
+        return callName;
+    }
+
     /** Returns what all proxies of the system have learned about its messages. */
     TrafficProfile getTraffic();
 

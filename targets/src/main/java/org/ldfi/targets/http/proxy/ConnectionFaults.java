@@ -1,7 +1,10 @@
 package org.ldfi.targets.http.proxy;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -13,6 +16,8 @@ import org.ldfi.model.FaultKind;
 abstract class ConnectionFaults implements Tunnel.Filter {
     final InstanceProxy instance;
     private final Channel caller;
+    /** The instances that have been looked up, and are not known to be the caller. */
+    private final Set<String> otherInstances = new HashSet<>();
     /** A stream that has lost bytes cannot go on, so it stays silent until its run closes it. */
     private boolean isSilenced;
 
@@ -37,10 +42,23 @@ abstract class ConnectionFaults implements Tunnel.Filter {
             // A caller may not get past its handshake, so any bytes count as the attempt that the hang met.
             run.recordHang(name);
         }
+        if (run != null && isFromCaller && !isEnding && !instance.isDown()) {
+            closeIfCallerHasCrashed(run);
+        }
         if (isEnding || instance.isDown() || (isFromCaller ? dropsCallerBytes : isSilenced)) {
             return 0;
         }
         return isSilenced ? bytes.readableBytes() : readBytes(bytes.slice(), isFromCaller, run);
+    }
+
+    private void closeIfCallerHasCrashed(Run run) {
+        for (String crashedInstance : run.listCrashedInstances()) {
+            if (otherInstances.add(crashedInstance)
+                    && Boolean.TRUE.equals(instance.registry.isCaller(crashedInstance, caller))) {
+                isEnding = true;
+                Channels.closeAbruptly(caller);
+            }
+        }
     }
 
     /** Returns the attempt of a message that has no reply and starts with {@code sample}, or null if it is none. */
@@ -69,7 +87,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
             instance.registry.recordIdleCommand(content);
             return null;
         }
-        return run.recordCommand(instance.route.instance(), content.callName());
+        ByteString words = content.isOpaque() ? ByteString.EMPTY : ByteString.copyFromUtf8(content.text());
+        return run.recordCommand(
+                instance.route.instance(), naming.formatCommandName(content.callName(), words.toByteArray()), words);
     }
 
     static boolean containsRunId(String sample, @Nullable Run run) {

@@ -213,7 +213,8 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
             // Netty decodes the request target as ISO 8859-1, but encodes it as UTF-8.
             request.setUri(decodeTarget(request.uri()));
         }
-        Exchange current = new Exchange(request, instance.registry.decideRequest(instance.route, request, body));
+        Exchange current =
+                new Exchange(request, instance.registry.decideRequest(instance.route, caller, request, body));
         exchange = current;
         current.streamFaults = StreamFaults.watchExchange(this, current);
         if (request.headers().contains(HTTP2_SETTINGS)) {

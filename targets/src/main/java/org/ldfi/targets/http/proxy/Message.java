@@ -37,8 +37,10 @@ public record Message(
     /** A campaign cuts no stream after more messages than a stream of this length allows. */
     static final int MAX_COUNTED_MESSAGES = FaultKind.MAX_CUT_MESSAGE_COUNT + 1;
 
-    /** Stands for a command to a plain TCP service, which has no messages. */
-    static final Message NONE = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false, 0);
+    /** Returns what stands for a command to a plain TCP service. Its {@code words} tell racing commands apart. */
+    static Message ofCommand(ByteString words) {
+        return new Message("", "", 0, List.of(), words, List.of(), false, 0);
+    }
 
     /** Returns the first value of the header {@code name}, or an empty string. */
     public String getHeader(String name) {

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
+import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Fault;
@@ -108,10 +108,7 @@ public final class Run {
      * @param parentIds the ids that may identify the enclosing attempt or the client's step
      */
     synchronized Decision decideRequest(List<String> parentIds, String callName, String instance, HttpRequest head) {
-        Optional<Attempt> parent = parentIds.stream()
-                .map(attemptsById::get)
-                .filter(Objects::nonNull)
-                .findFirst();
+        Optional<Attempt> parent = findParent(parentIds);
         Optional<String> stepId =
                 parentIds.stream().filter(isReceivedByStepId::containsKey).findFirst();
         if (attemptsById.size() >= MAX_ATTEMPT_COUNT) {
@@ -127,12 +124,6 @@ public final class Run {
             Attempt.Position position = new Attempt.Position(callName, callName, "", instance, null);
             return Decision.of(addAttempt(new Attempt(this, position, Injection.NONE, head), log.clientAttempts));
         }
-        // The process of an instance that has crashed in this run is still alive, but must have no further effect.
-        if (parent.isPresent()
-                && crashedInstances.contains(parent.get().position.instance())) {
-            return Decision.REJECT;
-        }
-
         // The kernel refuses such a call in an exclusive run, so it takes no number in a shared one either.
         if (!plan.isExclusive() && (plan.isCrashed(instance) || crashedInstances.contains(instance))) {
             return Decision.REJECT;
@@ -141,13 +132,14 @@ public final class Run {
     }
 
     /** Returns the attempt of a message without a trace id to or from {@code instance}, or null if the message is none. */
-    synchronized @Nullable Attempt recordCommand(String instance, String callName) {
+    synchronized @Nullable Attempt recordCommand(String instance, String callName, ByteString words) {
         log.isTruncated |= attemptsById.size() >= MAX_ATTEMPT_COUNT;
         if (log.isTruncated || crashedInstances.contains(instance)) {
             return null;
         }
         // Bytes do not show where a reply ends, so the faults alone determine the result.
         Attempt attempt = beginAttempt(null, callName, instance, null);
+        attempt.recordWords(words);
         attempt.recordHandlerEnd(Results.OK);
         if (attempt.injection.action() == Injection.Action.FORWARD) {
             attempt.recordDelivery();
@@ -190,11 +182,23 @@ public final class Run {
         return attempt;
     }
 
-    /** Returns the trace ids that the instances which have crashed in mid-run got, if they were tagged. */
-    synchronized Set<String> listCrashedTraceIds() {
-        return crashedInstances.stream()
-                .map(instance -> TraceContext.formatTaggedId(getTraceId(), instance))
-                .collect(Collectors.toUnmodifiableSet());
+    /** Returns the instances that have crashed in mid-run. Their processes are alive, but must have no further effect. */
+    synchronized Set<String> listCrashedInstances() {
+        return Set.copyOf(crashedInstances);
+    }
+
+    /** Returns whether the enclosing attempt that {@code parentIds} identify is on an instance that has crashed. */
+    synchronized boolean hasCrashedParent(List<String> parentIds) {
+        return findParent(parentIds)
+                .filter(parent -> crashedInstances.contains(parent.position.instance()))
+                .isPresent();
+    }
+
+    private Optional<Attempt> findParent(List<String> parentIds) {
+        return parentIds.stream()
+                .map(attemptsById::get)
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     /** Records that {@code instance} has crashed in mid-run, which ends all that it was serving. */

@@ -1,6 +1,8 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +45,7 @@ public final class RunRegistry {
     private final Map<String, Long> standingCountsByCall = new HashMap<>();
     private final AbortedHandshakes abortedHandshakes = new AbortedHandshakes();
     private final List<Runnable> beginListeners = new CopyOnWriteArrayList<>();
+    private volatile CallerLookup callerLookup = (instance, serverPort, callerPort, proxyPort) -> null;
     private @Nullable Run exclusiveRun;
     private long outsideCommandCount;
     private boolean hasServedRequest;
@@ -55,7 +58,7 @@ public final class RunRegistry {
             long lastEventNanos,
             boolean wasIdle,
             Map<String, Boolean> isEndedByParentId,
-            Set<String> crashedTraceIds) {}
+            Set<String> crashedInstances) {}
 
     /** Returns whether a run under {@code faults} has effects, or makes calls, that carry no trace id. */
     public boolean requiresExclusiveRun(FaultSet faults) {
@@ -122,7 +125,7 @@ public final class RunRegistry {
                         run.getLastEventNanos(),
                         run.isIdle(),
                         run.classifyParents(),
-                        run.listCrashedTraceIds());
+                        run.listCrashedInstances());
                 rememberTrace(removedRuns, key, removed);
             }
             if (run.equals(exclusiveRun)) {
@@ -284,7 +287,7 @@ public final class RunRegistry {
      *
      * @param body the start of the body, for a call that is named by it
      */
-    synchronized Decision decideRequest(ProxyServer.Route route, HttpRequest request, byte[] body) {
+    synchronized Decision decideRequest(ProxyServer.Route route, Channel caller, HttpRequest request, byte[] body) {
         Supplier<String> callName =
                 () -> route.naming().formatCallName(request.method().name(), request.uri(), body);
         List<TraceContext> contexts = TraceContext.parseAll(request.headers());
@@ -297,8 +300,8 @@ public final class RunRegistry {
                 List<String> parentIds = runContexts.stream()
                         .flatMap(TraceContext::listParentIds)
                         .toList();
-                Set<String> crashedTraceIds = run.listCrashedTraceIds();
-                if (runContexts.stream().map(TraceContext::traceId).anyMatch(crashedTraceIds::contains)) {
+                if (isFromCrashedInstance(
+                        run.listCrashedInstances(), run.hasCrashedParent(parentIds), context, caller)) {
                     return Decision.REJECT;
                 }
                 hasServedRequest = true;
@@ -316,16 +319,16 @@ public final class RunRegistry {
         boolean isStanding = traffic.hasStandingCalls() && traffic.isStanding(callName.get());
         for (TraceContext context : isStanding ? List.<TraceContext>of() : contexts) {
             RemovedRun run = removedRuns.get(context.getKey());
-            if (run != null && run.crashedTraceIds().contains(context.traceId())) {
-                return Decision.REJECT;
-            }
-            if (run != null
-                    && context.listParentIds()
-                            .map(run.isEndedByParentId()::get)
-                            .filter(Objects::nonNull)
-                            .findFirst()
-                            .orElse(false)) {
-                return Decision.REJECT;
+            if (run != null) {
+                boolean hasEndedParent = context.listParentIds()
+                        .map(run.isEndedByParentId()::get)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(false);
+                if ((hasEndedParent && route.naming().isEntry())
+                        || isFromCrashedInstance(run.crashedInstances(), hasEndedParent, context, caller)) {
+                    return Decision.REJECT;
+                }
             }
             if (run != null && hasLastingFault(run.faults())) {
                 // A rejection would keep a queue's consumer retrying during later runs.
@@ -365,6 +368,36 @@ public final class RunRegistry {
                 : new Decision(Injection.NONE, null, null, untracedName);
     }
 
+    /** The trace context points to a crashed instance also if a healthy consumer has got it with a job. */
+    private boolean isFromCrashedInstance(
+            Set<String> crashedInstances, boolean hasCrashedParent, TraceContext context, Channel caller) {
+        boolean hasTag = crashedInstances.stream()
+                .anyMatch(
+                        instance -> context.traceId().equals(TraceContext.formatTaggedId(context.traceId(), instance)));
+        return (hasCrashedParent || hasTag)
+                && (crashedInstances.isEmpty()
+                        || !crashedInstances.stream()
+                                .allMatch(instance -> Boolean.FALSE.equals(isCaller(instance, caller))));
+    }
+
+    public void setCallerLookup(CallerLookup lookup) {
+        callerLookup = lookup;
+    }
+
+    /** Returns whether {@code instance} has opened the connection or stream {@code caller}, or null if that is unknown. */
+    @Nullable
+    Boolean isCaller(String instance, Channel caller) {
+        for (InstanceProxy proxy : instances) {
+            if (proxy.route.instance().equals(instance)
+                    && caller.remoteAddress() instanceof InetSocketAddress source
+                    && caller.localAddress() instanceof InetSocketAddress destination) {
+                return callerLookup.isCaller(
+                        instance, proxy.route.upstream().getPort(), source.getPort(), destination.getPort());
+            }
+        }
+        return null;
+    }
+
     /** Some tracers pass on nothing but the trace id. Then only that can tell the calls of a crashed instance from the others. */
     private static void writeChildContexts(
             TrafficProfile traffic, HttpRequest request, List<TraceContext> contexts, Attempt attempt) {
@@ -375,8 +408,10 @@ public final class RunRegistry {
         }
         boolean needsTag = isCall && traffic.hasUnknownCaller && attempt.run.plan.hasMidRunCrash();
         for (TraceContext parent : contexts) {
-            parent.format()
-                    .writeChild(request.headers(), needsTag ? parent.withTag(position.instance()) : parent, attempt.id);
+            // A service that forwards the id of the client's step as a parent id would look like the client.
+            TraceContext context =
+                    !isCall ? parent.removeSpanId() : needsTag ? parent.withTag(position.instance()) : parent;
+            parent.format().writeChild(request.headers(), context, attempt.id);
         }
     }
 

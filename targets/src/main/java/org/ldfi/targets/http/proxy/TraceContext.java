@@ -51,6 +51,10 @@ record TraceContext(TraceFormat format, String traceId, String spanId, String an
                 : new TraceContext(format, formatTaggedId(traceId, instance), spanId, ancestorId, flags);
     }
 
+    TraceContext removeSpanId() {
+        return new TraceContext(format, traceId, "", ancestorId, flags);
+    }
+
     String getKey() {
         return toKey(traceId);
     }

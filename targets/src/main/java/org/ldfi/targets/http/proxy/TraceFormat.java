@@ -96,7 +96,9 @@ enum TraceFormat {
 
         @Override
         void writeChild(HttpHeaders headers, TraceContext parent, String childId) {
-            String suffix = parent.flags().isEmpty() ? "" : "-" + parent.flags() + "-" + parent.spanId();
+            String suffix = parent.flags().isEmpty()
+                    ? ""
+                    : "-" + parent.flags() + (parent.spanId().isEmpty() ? "" : "-" + parent.spanId());
             headers.set(B3, parent.traceId() + "-" + childId + suffix);
         }
     },

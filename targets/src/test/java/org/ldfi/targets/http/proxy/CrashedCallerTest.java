@@ -1,0 +1,75 @@
+package org.ldfi.targets.http.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.targets.http.proxy.ProxyFixture.formatRequest;
+import static org.ldfi.targets.http.proxy.ProxyFixture.readContext;
+import static org.ldfi.targets.http.proxy.Sockets.expectEnd;
+import static org.ldfi.targets.http.proxy.Sockets.passText;
+import static org.ldfi.targets.http.proxy.Sockets.readHead;
+import static org.ldfi.targets.http.proxy.Sockets.writeText;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The proxies block the messages of a crashed instance, and no others. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CrashedCallerTest {
+    @RegisterExtension
+    final ProxyFixture fixture = new ProxyFixture();
+
+    @Test
+    void consumerWithTheContextOfACrashedProducerStillMakesItsCall() throws Exception {
+        ProxyFixture.Instance billing = fixture.startInstance("billing.0", Protocol.HTTP);
+        Socket crashedCaller = billing.connectCaller();
+        Socket blockedHandler = billing.acceptCaller();
+        String call = formatRequest("/charge", crashOwner(crashedCaller));
+
+        writeText(crashedCaller, call);
+        expectEnd(blockedHandler);
+        writeText(billing.connectCaller(), call);
+        assertThat(readHead(billing.acceptCaller())).startsWith("GET /charge");
+    }
+
+    @Test
+    void crashedInstanceSendsNoFurtherCommand() throws Exception {
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        Socket crashedCaller = database.connectCaller();
+        Socket blockedHandler = database.acceptCaller();
+        crashOwner(crashedCaller);
+        String command = CommandNamesTest.formatResp("SET", "k", "v");
+
+        writeText(crashedCaller, command);
+        assertThat(blockedHandler.getInputStream().read()).isNegative();
+        passText(database.connectCaller(), database.acceptCaller(), command);
+    }
+
+    @Test
+    void callWithANewSpanIdAndTheForwardedB3HeadersIsNoRepeatOfTheClient() throws Exception {
+        ProxyFixture.Instance billing = fixture.startInstance("billing.0", Protocol.HTTP);
+        fixture.beginRun();
+        fixture.context.keySet().removeIf(name -> !name.startsWith("x-b3-"));
+        fixture.context.put("x-b3-spanid", "1".repeat(16));
+
+        writeText(billing.connectCaller(), fixture.formatCall("/charge"));
+        assertThat(readHead(billing.acceptCaller())).startsWith("GET /charge");
+    }
+
+    /** Crashes the instance that has opened {@code connection}, and returns the headers that its handler got. */
+    private Map<String, String> crashOwner(Socket connection) throws IOException {
+        fixture.registry.setCallerLookup(
+                (instance, serverPort, callerPort, proxyPort) -> callerPort == connection.getLocalPort());
+        ProxyFixture.Instance orders = fixture.startInstance("orders.0", Protocol.HTTP);
+        fixture.beginRun("crash-during:orders.place@1");
+        Socket caller = orders.connectCaller();
+        writeText(caller, fixture.formatCall("/place"));
+        Socket handler = orders.acceptCaller();
+        Map<String, String> context = readContext(handler);
+        writeText(handler, ProxyFixture.OK);
+        expectEnd(caller);
+        return context;
+    }
+}
