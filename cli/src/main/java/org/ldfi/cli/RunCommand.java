@@ -80,6 +80,7 @@ final class RunCommand extends Subcommand {
                 Path stateDirectory = directory.getPath().resolve(CampaignDirectory.STATE_DIRECTORY);
                 CampaignSize probe = submission.probe();
                 String version = probe == null ? null : probe.evidence().version();
+                submissionOptions.checkVersion(version);
                 Optional<BuildPin> pin = factory.getBuildWatch().map(watch -> new BuildPin(spec, watch, version));
                 pin.ifPresent(build -> build.prepareDirectory(writer, stateDirectory, getErr()));
                 if (hasCompleteResult(directory)) {

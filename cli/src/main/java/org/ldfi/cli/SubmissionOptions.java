@@ -74,6 +74,14 @@ final class SubmissionOptions {
         return campaignOptions.getWorkerCount(factory);
     }
 
+    /** Refuses a local target that has reported another {@code version} than the expected one. */
+    void checkVersion(@Nullable String version) {
+        if (version != null && !targetVersion.isEmpty() && !targetVersion.equals(version)) {
+            throw new InputException(
+                    "the target reports version '" + version + "', but --target-version expects version '" + targetVersion + "'");
+        }
+    }
+
     /** Returns the time budget, or 0 for none. */
     long getMaxDurationMs() {
         return campaignOptions.getMaxDurationMs();

@@ -80,8 +80,13 @@ final class SystemCopy implements AutoCloseable {
                 processes.runCommand("prepare", file.commands().prepare());
                 needsPrepare = !readScratch().isEmpty();
             }
+            String earlierBuildId = hasProxies ? null : processes.findBuildIdBeforeStart();
             startProxies();
             startInstances(deployment.instances(), true);
+            if (earlierBuildId != null && !earlierBuildId.equals(processes.readBuildId())) {
+                // The processes may be of either build.
+                return restartSystem();
+            }
             scratchAtStart = readScratch();
             isUnused = true;
         }

@@ -211,14 +211,27 @@ final class SystemProcesses implements AutoCloseable {
 
     /** Returns the output of the {@code build_id} command, on one line, and records it so that a deployment is noticed. */
     synchronized String readBuildId() throws IOException, InterruptedException {
+        String buildId = runBuildIdCommand();
+        file.buildWatch().recordId("build_id", buildId);
+        return buildId;
+    }
+
+    private String runBuildIdCommand() throws IOException, InterruptedException {
         String output = runCommand("build_id", file.buildId());
         if (output.isEmpty()) {
             throw new InputException(
                     file.sourceName() + ": 'build_id' printed nothing; make it print a commit or an image id");
         }
-        String buildId = output.replace('\n', ' ');
-        file.buildWatch().recordId("build_id", buildId);
-        return buildId;
+        return output.replace('\n', ' ');
+    }
+
+    /** Returns the build's id, or null if there is no {@code build_id} command or it needs a started system. */
+    synchronized @Nullable String findBuildIdBeforeStart() throws IOException, InterruptedException {
+        try {
+            return file.buildId() == null ? null : runBuildIdCommand();
+        } catch (InputException e) {
+            return null;
+        }
     }
 
     /** Describes a long-running command that has exited with an error, or a server that has exited at all. */
