@@ -77,8 +77,8 @@ final class SubmissionOptions {
     /** Refuses a local target that has reported another {@code version} than the expected one. */
     void checkVersion(@Nullable String version) {
         if (version != null && !targetVersion.isEmpty() && !targetVersion.equals(version)) {
-            throw new InputException(
-                    "the target reports version '" + version + "', but --target-version expects version '" + targetVersion + "'");
+            throw new InputException("the target reports version '" + version
+                    + "', but --target-version expects version '" + targetVersion + "'");
         }
     }
 

@@ -1,12 +1,20 @@
 package org.ldfi.cli.mesh;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cluster.config.ClusterDirectory;
@@ -17,12 +25,17 @@ import org.ldfi.model.InputException;
 import org.ldfi.targets.external.ProcessTree;
 import org.ldfi.targets.socket.HostAddresses;
 import org.ldfi.targets.socket.HostPool;
+import org.ldfi.targets.socket.SocketMeshFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Host processes on loopback, under a certificate authority of their own. They start on first use, are replaced when
  * they have exited, and end with this JVM.
  */
 public final class LocalHostPool implements HostPool {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalHostPool.class);
+
     private static final int MAX_LOCAL_HOST_COUNT = 256;
     /** The share of the machine's memory for the heaps of all hosts. */
     private static final double HEAP_PERCENT = 25;
@@ -54,19 +67,46 @@ public final class LocalHostPool implements HostPool {
                 hosts.remove(host);
             }
         }
-        List<ProcessTree> startingTrees = new ArrayList<>();
-        try {
-            while (hosts.size() + startingTrees.size() < hostCount) {
-                startingTrees.add(startHost(getDirectory()));
-            }
-            while (!startingTrees.isEmpty()) {
-                InetSocketAddress address = readAddress(startingTrees.get(0).getProcess());
-                hosts.add(new Host(startingTrees.remove(0), address));
-            }
-        } finally {
-            startingTrees.forEach(ProcessTree::close);
+        startMissingHosts();
+        if (hosts.isEmpty()) {
+            throw new IOException("none of " + hostCount + " host processes has started");
         }
         return hosts.stream().map(Host::address).toList();
+    }
+
+    private void startMissingHosts() throws IOException {
+        Map<ProcessTree, FutureTask<InetSocketAddress>> addressesByTree = new LinkedHashMap<>();
+        try {
+            while (hosts.size() + addressesByTree.size() < hostCount) {
+                ProcessTree tree = startHost(getDirectory());
+                FutureTask<InetSocketAddress> address = new FutureTask<>(() -> readAddress(tree.getProcess()));
+                addressesByTree.put(tree, address);
+                new Thread(address, "host-address").start();
+            }
+            // The hosts share the cores while they start.
+            Duration timeout = SocketMeshFactory.DEFAULT_REPLY_TIMEOUT.multipliedBy(
+                    1 + (addressesByTree.size() - 1) / Runtime.getRuntime().availableProcessors());
+            long deadlineNanos = System.nanoTime() + timeout.toNanos();
+            for (var entries = addressesByTree.entrySet().iterator(); entries.hasNext(); ) {
+                var entry = entries.next();
+                try {
+                    hosts.add(new Host(
+                            entry.getKey(),
+                            entry.getValue().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)));
+                    entries.remove();
+                } catch (ExecutionException | TimeoutException e) {
+                    LOGGER.warn(
+                            "host process {} is left out: it has exited, or did not listen within {} s",
+                            entry.getKey().getProcess().pid(),
+                            timeout.toSeconds());
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while the hosts started");
+        } finally {
+            addressesByTree.keySet().forEach(ProcessTree::close);
+        }
     }
 
     private ClusterDirectory getDirectory() throws IOException {

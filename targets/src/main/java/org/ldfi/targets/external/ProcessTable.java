@@ -6,24 +6,28 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
- * Finds the descendants of a process. {@link Process#descendants} reads the status of every process on the machine at least twice,
+ * Finds the descendants of a process, and the members of its session. {@link Process#descendants} reads the status of every process on the machine at least twice,
  * so stopping all N processes of a system would take N squared reads. Here concurrent calls share one scan. Thread-safe.
  */
 public final class ProcessTable {
     private static final File PROC_DIRECTORY = new File("/proc");
     private static final boolean HAS_STAT_FILES = new File(PROC_DIRECTORY, "self/stat").exists();
 
-    /** The pid, the command name, the state and the parent's pid fit in this prefix of a {@code stat} file. */
+    /** The pid, the command name, the state, and the ids of the parent, group and session fit in this prefix of a {@code stat} file. */
     private static final int STAT_PREFIX_BYTES = 128;
 
     private static long scanStartNanos = System.nanoTime();
-    private static Map<Long, List<Long>> childPidsByParentPid = Map.of();
+    private static List<Entry> entries = List.of();
+
+    private record Entry(long pid, long parentPid, long groupId, long sessionId) {}
 
     private ProcessTable() {}
 
@@ -35,13 +39,14 @@ public final class ProcessTable {
         if (!HAS_STAT_FILES) {
             return process.descendants().toList();
         }
-        Map<Long, List<Long>> table = getTableAfter(System.nanoTime());
+        Map<Long, List<Entry>> table =
+                getTableAfter(System.nanoTime()).stream().collect(Collectors.groupingBy(Entry::parentPid));
         List<ProcessHandle> tree = new ArrayList<>(List.of(process.toHandle()));
         for (int index = 0; index < tree.size(); index++) {
             ProcessHandle parent = tree.get(index);
-            for (long pid : table.getOrDefault(parent.pid(), List.of())) {
+            for (Entry entry : table.getOrDefault(parent.pid(), List.of())) {
                 // The kernel may have reused the pid since the scan.
-                ProcessHandle.of(pid)
+                ProcessHandle.of(entry.pid())
                         .filter(child -> child.parent().filter(parent::equals).isPresent())
                         .ifPresent(tree::add);
             }
@@ -49,36 +54,50 @@ public final class ProcessTable {
         return tree.subList(1, tree.size());
     }
 
+    /** Returns the processes of the session that {@code leader} has or had. */
+    static List<ProcessHandle> listSession(Process leader) {
+        return getTableAfter(System.nanoTime()).stream()
+                .filter(entry -> entry.sessionId() == leader.pid())
+                .flatMap(entry -> ProcessHandle.of(entry.pid()).stream())
+                // The kernel may have reused the pid since the scan.
+                .filter(handle -> readEntry(handle.pid())
+                        .filter(entry -> entry.sessionId() == leader.pid())
+                        .isPresent())
+                .toList();
+    }
+
+    /** Returns whether {@code member} runs outside the process group of {@code leader}. */
+    static boolean hasOtherGroup(ProcessHandle member, Process leader) {
+        return readEntry(member.pid())
+                .filter(entry -> entry.groupId() != leader.pid())
+                .isPresent();
+    }
+
     /** Returns the result of a scan that started after {@code requestNanos}. */
-    private static synchronized Map<Long, List<Long>> getTableAfter(long requestNanos) {
+    private static synchronized List<Entry> getTableAfter(long requestNanos) {
         if (scanStartNanos - requestNanos <= 0) {
             scanStartNanos = System.nanoTime();
-            childPidsByParentPid = scanProcesses();
+            entries = Arrays.stream(Objects.requireNonNullElse(PROC_DIRECTORY.list(), new String[0]))
+                    .filter(name -> Character.isDigit(name.charAt(0)))
+                    .flatMap(name -> readEntry(Long.parseLong(name)).stream())
+                    .toList();
         }
-        return childPidsByParentPid;
+        return entries;
     }
 
-    private static Map<Long, List<Long>> scanProcesses() {
-        Map<Long, List<Long>> table = new HashMap<>();
-        for (String name : Objects.requireNonNullElse(PROC_DIRECTORY.list(), new String[0])) {
-            if (Character.isDigit(name.charAt(0))) {
-                table.computeIfAbsent(readParentPid(name), key -> new ArrayList<>())
-                        .add(Long.parseLong(name));
-            }
-        }
-        return table;
-    }
-
-    /** Returns 0 if the process {@code pid} has exited. */
-    private static long readParentPid(String pid) {
+    /** Returns nothing if the process {@code pid} has exited. */
+    private static Optional<Entry> readEntry(long pid) {
         // An interrupt would close a channel, but does not affect this stream.
         try (InputStream input = new FileInputStream(new File(PROC_DIRECTORY, pid + "/stat"))) {
             String stat = new String(input.readNBytes(STAT_PREFIX_BYTES), StandardCharsets.ISO_8859_1);
             // The command name is in parentheses, and may contain spaces and parentheses itself.
-            String[] fields = stat.substring(stat.lastIndexOf(')') + 1).split(" ", 4);
-            return fields.length < 4 ? 0 : Long.parseLong(fields[2]);
+            String[] fields = stat.substring(stat.lastIndexOf(')') + 1).split(" ", 6);
+            return fields.length < 6
+                    ? Optional.empty()
+                    : Optional.of(new Entry(
+                            pid, Long.parseLong(fields[2]), Long.parseLong(fields[3]), Long.parseLong(fields[4])));
         } catch (IOException e) {
-            return 0;
+            return Optional.empty();
         }
     }
 }

@@ -4,15 +4,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * A process and everything that it starts. The tree ends on {@link #close}, and also when this JVM is killed.
  *
- * <p>The process leads a new session, so one signal to its process group reaches children that have been orphaned. A
- * watchdog shell sends that signal when its standard input, a pipe from this JVM, reaches end of file. Without
+ * <p>The process leads a new session, which also holds children that have been orphaned or have a process group of their own. A
+ * watchdog shell, in another session, kills them when its standard input, a pipe from this JVM, reaches end of file. Without
  * {@code setsid} (macOS), the watchdog signals the process alone and {@link #close} signals its descendants.
  *
  * <p>The watchdog starts first. This JVM may be killed before it has sent the pid, so on Linux the process also writes
@@ -25,9 +27,17 @@ public final class ProcessTree implements AutoCloseable {
             """;
     private static final String WATCHDOG_SCRIPT = """
             trap '' INT TERM HUP
+            echo
             read -r pid || exit
-            while read -r line; do [ "$line" != TERM ] || kill -s TERM -- "-$pid" || kill -s TERM "$pid"; done
-            kill -s KILL -- "-$pid" || command -v setsid || kill -s KILL "$pid"
+            is_closing=
+            while read -r line; do
+              case $line in
+                TERM) kill -s TERM -- "-$pid" || command -v setsid >/dev/null || kill -s TERM "$pid" ;;
+                CLOSE) is_closing=1 ;;
+              esac
+            done
+            kill -s KILL -- "-$pid" || command -v setsid >/dev/null || kill -s KILL "$pid"
+            [ "$is_closing" ] || kill -s KILL $(grep -ls ") . [0-9]* [0-9]* $pid [^)]*$" /proc/[0-9]*/stat | cut -d / -f 3)
             """;
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
@@ -41,14 +51,17 @@ public final class ProcessTree implements AutoCloseable {
     }
 
     public static ProcessTree start(ProcessBuilder builder) throws IOException {
-        Process watchdog = new ProcessBuilder("sh", "-c", WATCHDOG_SCRIPT)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        Process watchdog = new ProcessBuilder("sh", "-c", SESSION_SCRIPT, "sh", "sh", "-c", WATCHDOG_SCRIPT)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         List<String> command = new ArrayList<>(List.of("sh", "-c", SESSION_SCRIPT, "sh"));
         command.addAll(List.of("sh", "-c", REGISTRATION_SCRIPT, Long.toString(watchdog.pid())));
         command.addAll(builder.command());
         try {
+            // The watchdog writes a line once it has left this JVM's process group.
+            if (watchdog.getInputStream().read() < 0) {
+                throw new IOException("the watchdog process exited at its start");
+            }
             Process process = builder.command(command).start();
             watchdog.getOutputStream().write((process.pid() + "\n").getBytes(StandardCharsets.US_ASCII));
             watchdog.getOutputStream().flush();
@@ -74,26 +87,30 @@ public final class ProcessTree implements AutoCloseable {
             watchdog.toHandle().destroyForcibly();
             return;
         }
-        List<ProcessHandle> descendants = ProcessTable.listDescendants(process);
+        List<ProcessHandle> members = ProcessTable.listSession(process);
+        Set<ProcessHandle> descendants = new LinkedHashSet<>(ProcessTable.listDescendants(process));
+        descendants.addAll(members);
         boolean wasInterrupted = Thread.interrupted();
         try (var signals = watchdog.getOutputStream()) {
-            if (process.isAlive()) {
-                signals.write("TERM\n".getBytes(StandardCharsets.US_ASCII));
-                signals.flush();
-                long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
-                wasInterrupted |= awaitExit(process);
-                // A shell exits at once, while its children still release locks and shared memory.
-                while (deadlineNanos - System.nanoTime() > 0
-                        && descendants.stream().anyMatch(ProcessTree::isRunning)) {
-                    LockSupport.parkNanos(EXIT_POLL_INTERVAL.toNanos());
-                }
+            signals.write("TERM\n".getBytes(StandardCharsets.US_ASCII));
+            signals.flush();
+            members.stream()
+                    .filter(member -> ProcessTable.hasOtherGroup(member, process))
+                    .forEach(ProcessHandle::destroy);
+            long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
+            wasInterrupted |= awaitExit(process);
+            // A shell exits at once, while its children still release locks and shared memory.
+            while (deadlineNanos - System.nanoTime() > 0 && descendants.stream().anyMatch(ProcessTree::isRunning)) {
+                LockSupport.parkNanos(EXIT_POLL_INTERVAL.toNanos());
             }
+            descendants.forEach(ProcessHandle::destroyForcibly);
+            // That saves the watchdog its own scan of all processes.
+            signals.write("CLOSE\n".getBytes(StandardCharsets.US_ASCII));
         } catch (IOException e) {
-            // The watchdog has exited, so only the signals below remain.
-            process.toHandle().destroyForcibly();
+            // The watchdog has exited, so only this JVM can send signals.
+            descendants.forEach(ProcessHandle::destroyForcibly);
         }
         wasInterrupted |= awaitExit(watchdog);
-        descendants.forEach(ProcessHandle::destroyForcibly);
         process.toHandle().destroyForcibly();
         wasInterrupted |= awaitExit(process);
         if (wasInterrupted) {
