@@ -90,9 +90,10 @@ class Context:
         rpc = self.span.add_child("rpc", name, self._time_ms, instance=instance, input=request)
         stubs, faults = self.invocation.stubs, self.invocation.faults
         stub = stubs.get(path, None if self.path_prefix else stubs.get(call_name))
-        result, sent_ms = "timeout", self._time_ms + LATENCY_MS
+        result: str | None = None
+        sent_ms = self._time_ms + LATENCY_MS
         if stub is not None:
-            result = {"drop": "timeout", "refuse": "unavailable"}.get(stub["action"], stub.get("result"))
+            result = {"drop": None, "refuse": "unavailable"}.get(stub["action"], stub.get("result"))
             sent_ms += stub["delay_ms"]
         elif f"drop-request:{path}" not in faults:
             result = "unavailable"
@@ -101,7 +102,7 @@ class Context:
                 rpc.children.append(handler)
                 result, sent_ms = handler.result, handler.end_ms
         deadline_ms = self._time_ms + timeout_ms
-        if result == "timeout" or f"drop-response:{path}" in faults or sent_ms + LATENCY_MS > deadline_ms:
+        if result is None or f"drop-response:{path}" in faults or sent_ms + LATENCY_MS > deadline_ms:
             rpc.set_result("timeout", deadline_ms)
         else:
             rpc.set_result(result, sent_ms + LATENCY_MS)
@@ -129,8 +130,11 @@ class Context:
         invocation = self.invocation
         if invocation.true_tests is None or self.path_prefix:
             invocation.has_read_counter = True
-            count = sum(each == key and time_ms < self._time_ms for each, time_ms in invocation.known_additions)
-            is_true = count >= at_least
+            # A loop may end only on the additions of this pass.
+            is_true = any(
+                sum(each == key and time_ms < self._time_ms for each, time_ms in additions) >= at_least
+                for additions in (invocation.known_additions, invocation.additions)
+            )
         else:
             is_true = name in invocation.true_tests
         return add_test(self.span, name, self._time_ms, is_true, key=key, at_least=at_least)

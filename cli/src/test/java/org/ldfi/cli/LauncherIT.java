@@ -91,6 +91,16 @@ class LauncherIT {
     }
 
     @Test
+    void aCommandKeepsItsTextInALocaleThatIsNotInstalled() throws Exception {
+        Shell.createInCheckout(directory)
+                .runCommand("unset LC_ALL LC_CTYPE; LANG=xx_XX.UTF-8 ldfi inject --target-command"
+                        + " $'printf Jos\\303\\251 >name; exec python3 examples/targets/checkout.py'")
+                .assertExitCode(ExitCode.OK);
+
+        assertThat(Files.readString(directory.resolve("name"))).isEqualTo("José");
+    }
+
+    @Test
     void replayLinesSurviveAHostileDirectoryNameInTheCLocale() throws Exception {
         Shell shell = Shell.createInCheckout(directory);
         // The name is "it's $HOME; é", which the shell builds so that this JVM's locale does not matter.

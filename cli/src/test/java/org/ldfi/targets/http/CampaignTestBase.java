@@ -47,7 +47,7 @@ abstract class CampaignTestBase {
     }
 
     String formatService(String name, String arguments, int replicaCount) {
-        return "  %s: {start: 'START_LOG=%s/starts.log COUNT_FILE=%2$s/count %s exec python3 -S %s %s', replicas: %d}\n"
+        return "  %s: {start: 'touch %2$s/count; START_LOG=%s/starts.log COUNT_FILE=%2$s/count %s exec python3 -S %s %s', replicas: %d}\n"
                 .formatted(name, directory, LONG_TIMEOUT, PROGRAM, arguments, replicaCount);
     }
 

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.cli.ExitCode;
 
 @Timeout(300)
@@ -41,7 +43,7 @@ class DeploymentIT extends CampaignTestBase {
 
     @Test
     void aFinishedCampaignIsNotRepeatedForAnotherBuild() throws IOException {
-        Path build = Files.writeString(directory.resolve("build"), "first");
+        Files.writeString(directory.resolve("build"), "first");
         String services = formatService("front", "stale_value --fixed", 1) + formatService("store", "leaf", 1)
                 + "build_id: cat ../build";
         runCampaign("out", services, "--fault-kinds=crash").assertExitCode(ExitCode.OK);
@@ -50,5 +52,21 @@ class DeploymentIT extends CampaignTestBase {
                 .assertExitCode(ExitCode.OK);
         runCampaign("out", services, "--fault-kinds=crash", "--target-version=second")
                 .assertRefused("'first'", "'second'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"build, version was", "check.sh, check.sh has changed"})
+    void theStartOfALongBuildIdAndTheCheckScriptBelongToTheBuild(String changedName, String expectedMessage)
+            throws IOException {
+        String comments = "# image\n".repeat(1000);
+        Files.writeString(directory.resolve("build"), comments);
+        Files.writeString(directory.resolve("check.sh"), comments);
+        String services = formatService("front", "stale_value --fixed", 1) + formatService("store", "leaf", 1)
+                + "build_id: cat ../build\nexpect: {command: sh ../check.sh}";
+        runCampaign("out", services, "--fault-kinds=crash").assertExitCode(ExitCode.OK);
+
+        Files.writeString(directory.resolve(changedName), "# new\n" + comments);
+
+        runCampaign("out", services, "--fault-kinds=crash").assertRefused(expectedMessage);
     }
 }

@@ -21,6 +21,7 @@ import org.ldfi.targets.external.ShellCommand;
  */
 public final class BuildWatch {
     private final List<ShellCommand> commands;
+    private final List<ShellCommand> otherCommands;
     private final List<Path> codeDirectories;
     private final long creationTimeMs = System.currentTimeMillis();
     private final Map<String, String> idsByName = new TreeMap<>();
@@ -30,9 +31,15 @@ public final class BuildWatch {
     private boolean watchesCode;
     private @Nullable String change;
 
-    /** Watches the files that {@code commands} name. {@code codeDirectories} hold further code of the target. */
-    public BuildWatch(List<ShellCommand> commands, List<Path> codeDirectories) {
+    /**
+     * Watches the files that {@code commands} name.
+     *
+     * @param otherCommands those that also name the target's output, such as a check; only their code counts
+     * @param codeDirectories hold further code of the target
+     */
+    public BuildWatch(List<ShellCommand> commands, List<ShellCommand> otherCommands, List<Path> codeDirectories) {
         this.commands = commands;
+        this.otherCommands = otherCommands;
         this.codeDirectories = codeDirectories;
     }
 
@@ -100,6 +107,7 @@ public final class BuildWatch {
     private Collection<Path> findCode() {
         List<Path> roots = new ArrayList<>(codeDirectories);
         roots.addAll(CodeFiles.findNamedPaths(commands).values());
+        roots.addAll(CodeFiles.findNamedPaths(otherCommands).values());
         return CodeFiles.findCode(roots);
     }
 

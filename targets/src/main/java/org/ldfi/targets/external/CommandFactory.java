@@ -16,7 +16,7 @@ public final class CommandFactory implements TargetFactory {
     public CommandFactory(ShellCommand command, Duration timeout) {
         this.command = command;
         this.timeout = timeout;
-        this.buildWatch = new BuildWatch(List.of(command), List.of());
+        this.buildWatch = new BuildWatch(List.of(command), List.of(), List.of());
         command.checkExists();
     }
 

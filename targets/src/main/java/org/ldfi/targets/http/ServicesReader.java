@@ -82,6 +82,11 @@ public final class ServicesReader {
                         services.stream().map(Service::start))
                 .filter(Objects::nonNull)
                 .toList();
+        ServicesFile.Expectation expectation = root.readOrDefault(
+                "expect", this::readExpectation, new ServicesFile.Expectation(Set.of(), null, null, false));
+        List<ShellCommand> otherCommands = Stream.of(commands.reset(), expectation.command())
+                .filter(Objects::nonNull)
+                .toList();
         ServicesFile file = new ServicesFile(
                 sourceName,
                 directory,
@@ -90,8 +95,7 @@ public final class ServicesReader {
                 readCommand(root, "build_id"),
                 steps,
                 root.readOrDefault("requests", RequestsFile::readRequests, List.of(Request.EMPTY)),
-                root.readOrDefault(
-                        "expect", this::readExpectation, new ServicesFile.Expectation(Set.of(), null, null, false)),
+                expectation,
                 concurrency,
                 root.readOptional("copies", node -> node.asInteger(1, CopyPool.MAX_COPY_COUNT)),
                 root.readInteger("repeats", 1, 100, 2),
@@ -101,7 +105,7 @@ public final class ServicesReader {
                         Duration.ofMillis(root.readInteger("late_window_ms", 0, MAX_TIME_MS, 35_000)),
                         Duration.ofMillis(root.readInteger("start_timeout_ms", 1, MAX_TIME_MS, 120_000))),
                 ConcurrentHashMap.newKeySet(),
-                new BuildWatch(startCommands, List.of(directory)));
+                new BuildWatch(startCommands, otherCommands, List.of(directory)));
         if (file.copyCount() != null && file.copyCount() > 1 && !file.hasOnlyFreePorts()) {
             throw root.getValue("copies")
                     .createError("'copies' must be 1 with 'instances', because copies cannot share a fixed port");

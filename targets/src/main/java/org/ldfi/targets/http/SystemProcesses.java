@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -222,7 +224,11 @@ final class SystemProcesses implements AutoCloseable {
             throw new InputException(
                     file.sourceName() + ": 'build_id' printed nothing; make it print a commit or an image id");
         }
-        return output.replace('\n', ' ');
+        // A shortened or masked output does not identify the build.
+        byte[] wholeOutput = Files.readAllBytes(resolveFile("build_id.log"));
+        return output.equals(new String(wholeOutput, StandardCharsets.UTF_8).strip())
+                ? output.replace('\n', ' ')
+                : UUID.nameUUIDFromBytes(wholeOutput).toString();
     }
 
     /** Returns the build's id, or null if there is no {@code build_id} command or it needs a started system. */

@@ -103,6 +103,6 @@ class BuildWatchTest {
 
     private BuildWatch createWatch() throws IOException {
         Path system = Files.createDirectories(directory.resolve("system"));
-        return new BuildWatch(List.of(new ShellCommand(COMMAND, system)), List.of(system));
+        return new BuildWatch(List.of(new ShellCommand(COMMAND, system)), List.of(), List.of(system));
     }
 }
