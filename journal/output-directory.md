@@ -38,7 +38,14 @@ A `failing-sets.jsonl` that was cut at a line end parsed without error, so `faul
 | --- | --- |
 | A line count in each file | It finds truncation, and not a changed digit or a damaged `lineage.bin`. |
 | Checksums inside `result.json` | Every read would parse all findings first, and the public schema would hold storage details. |
-| `checksums.json`, CRC-32C | Chosen. `result.json` is not covered, so that people may edit it; its reader refuses misplaced nulls instead. |
+| `checksums.json`, CRC-32C | Chosen for the data files. |
+| A key `checksum` in each JSON document | Chosen for the documents, which are replaced one at a time: a second file could not change atomically with them. `result.json` at first had none, so that people could edit it, and a flipped digit then passed for the answer. |
+
+## Replacing a result
+
+A new result is written to a staging directory, and replaces the stored one only if it continues it: the same start time, no fewer
+experiments, and every finding. Otherwise the stored one moves to `earlier-N`. A test of whether the submission created a campaign was
+rejected: it misses a restored cluster, an older embedded log, and a kill after the submission.
 
 ## Fuzzing
 

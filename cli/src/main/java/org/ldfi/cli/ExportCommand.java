@@ -26,7 +26,7 @@ final class ExportCommand extends Subcommand {
     public Integer call() {
         try (ClusterConnection cluster = clusterOption.openConnection()) {
             CampaignClient client = cluster.getClient();
-            CampaignStatus status = client.getStatus(campaignId);
+            CampaignStatus status = client.getExportableStatus(campaignId);
             if (!CampaignClient.hasEnded(status)) {
                 throw new IncompleteException("campaign " + campaignId + " is still running; wait for it or cancel it");
             }

@@ -17,6 +17,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.OfferedKinds;
+import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.ExperimentRecord;
@@ -58,6 +59,10 @@ final class ResultExporter {
     }
 
     static void exportResult(CampaignClient client, CampaignStatus status, CampaignDirectoryWriter writer) {
+        // The release that ended this campaign exported it with the failing sets that a reconstruction lacks.
+        if (status.getIsReconstructed() && holdsEnd(writer.getDirectory(), status)) {
+            return;
+        }
         ResultExporter exporter = new ResultExporter(status, writer);
         long campaignId = status.getSummary().getCampaignId();
         List<ByteString> deltas = new ArrayList<>();
@@ -65,11 +70,20 @@ final class ResultExporter {
         Stream<CountedExperiment> experiments = createStream(sink -> client.exportExperiments(campaignId, sink));
         FailingSetDiagram failingSets = client.exportFailingSets(campaignId);
         failingSets.countSets(exporter::countFailingSets);
-        writer.writeResult(
-                experiments.map(exporter::countExperiment),
-                failingSets,
-                deltas,
-                () -> exporter.createResult(client.exportProgress(campaignId)));
+        writer.writeResult(experiments.map(exporter::countExperiment), failingSets, deltas, () -> {
+            CampaignResult result = exporter.createResult(client.exportProgress(campaignId));
+            client.checkUnchanged(status);
+            return result;
+        });
+    }
+
+    private static boolean holdsEnd(CampaignDirectory directory, CampaignStatus status) {
+        if (!directory.hasResult()) {
+            return false;
+        }
+        CampaignResult stored = directory.readResult();
+        return stored.stopReason() == getStopReason(status.getSummary())
+                && stored.findings().size() >= status.getFindingsCount();
     }
 
     /** Writes a result that holds only what {@code status} does, with no experiments, failing sets or lineage. */
@@ -129,7 +143,7 @@ final class ResultExporter {
         return new CampaignResult(
                 verdict,
                 options.maxFaults(),
-                summary.hasCompleteUpTo() ? summary.getCompleteUpTo() : null,
+                summary.hasCompleteUpTo() && !status.getIsReconstructed() ? summary.getCompleteUpTo() : null,
                 getStopReason(summary),
                 scope,
                 summary.getExperimentCount(),

@@ -48,6 +48,21 @@ class OutputDirectoryTest {
     }
 
     @Test
+    void resultOfAnOlderCopyOfTheLogMovesTheFinishedOneAside() {
+        runCampaign(2).assertExitCode(ExitCode.INCOMPLETE);
+        CampaignResult older = CampaignDirectory.open(output).readResult();
+        runCampaign(10_000).assertExitCode(ExitCode.FINDINGS);
+        CampaignResult finished = CampaignDirectory.open(output).readResult();
+
+        try (CampaignDirectoryWriter writer = openWriter()) {
+            writer.writeResult(Stream.empty(), FailingSetDiagram.NO_SETS, List.of(), () -> older);
+        }
+
+        assertThat(CampaignDirectory.open(output.resolve("earlier-1")).readResult())
+                .isEqualTo(finished);
+    }
+
+    @Test
     void failedExportKeepsTheStoredResult() {
         runCampaign(20);
         String[] names = output.toFile().list();
