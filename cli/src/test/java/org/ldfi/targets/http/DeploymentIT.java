@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,23 @@ class DeploymentIT extends CampaignTestBase {
                 .assertExitCode(ExitCode.OK);
         runCampaign("out", services, "--fault-kinds=crash", "--target-version=second")
                 .assertRefused("'first'", "'second'");
+    }
+
+    @Test
+    void aCampaignWithoutItsResultStartsAgainOnAnotherBuild() throws IOException {
+        Path build = Files.writeString(directory.resolve("build"), "first");
+        String services = formatService("front", "stale_value --fixed", 1) + formatService("store", "leaf", 1)
+                + "build_id: cat ../build";
+        runCampaign("finished", services, "--fault-kinds=crash").assertExitCode(ExitCode.OK);
+        Path interrupted = Files.createDirectory(directory.resolve("out"));
+        for (String name : List.of("campaign.json", "state")) {
+            Files.move(directory.resolve("finished").resolve(name), interrupted.resolve(name));
+        }
+
+        Files.writeString(build, "second");
+        runCampaign("out", services, "--fault-kinds=crash").assertExitCode(ExitCode.OK);
+
+        assertThat(readResult("out").scope().targetVersion()).isEqualTo("second");
     }
 
     @ParameterizedTest
