@@ -8,23 +8,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
-import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
-import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
-import org.ldfi.model.TraceNode;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.RequestGroups;
+import org.ldfi.solver.ScopeCheck;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchPlanner;
 import org.ldfi.solver.TargetProfile;
@@ -74,13 +71,7 @@ record CampaignSize(
     }
 
     static InputException createNoPointsError(SearchOptions options) {
-        List<String> kinds =
-                options.filter().kinds().stream().map(FaultKind::getLabel).toList();
-        return new InputException("the campaign has no injection points: no fault-free run reaches a fault of "
-                + "--fault-kinds " + String.join(",", kinds)
-                + describeGlobs(" --include ", options.filter().include())
-                + describeGlobs(" --exclude ", options.filter().exclude())
-                + (options.maxCrashes() == 0 ? " --max-crashes 0" : ""));
+        return new InputException(ScopeCheck.describeEmptyScope(options));
     }
 
     /** Returns whether the campaign must run nearly every set, because its search cannot use lineage. */
@@ -169,16 +160,7 @@ record CampaignSize(
         Evidence evidence = target.run(experiment);
         double runMs = (System.nanoTime() - startNs) / 1e6;
         CheckedEvidence checked = EvidenceChecker.checkEvidence(experiment, evidence);
-        Predicate<Fault> isInScope = options.filter()
-                .toPredicate()
-                .and(fault -> options.maxFaults() == 0
-                        || options.maxCrashes() > 0
-                        || !fault.kind().isCrash());
-        TraceNode root = checked.root();
-        Set<Fault> points = root == null ? Set.of() : InjectionPoints.collectPoints(root, isInScope);
-        if (root != null && evidence.notes() != null) {
-            evidence.notes().otherPoints().stream().filter(isInScope).forEach(points::add);
-        }
+        Set<Fault> points = ScopeCheck.collectPoints(options, evidence, checked.root());
         return new CampaignSize(
                 options,
                 evidence,
@@ -194,10 +176,5 @@ record CampaignSize(
             count = count * Math.max(0, itemCount - index) / (index + 1);
         }
         return count;
-    }
-
-    private static String describeGlobs(String option, List<String> globs) {
-        return String.join(
-                "", globs.stream().map(glob -> option + Formats.quoteWord(glob)).toList());
     }
 }

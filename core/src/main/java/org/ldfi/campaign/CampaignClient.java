@@ -99,10 +99,14 @@ public final class CampaignClient {
         return callWithRetries(() -> service.getStatus(request));
     }
 
-    /** Waits until the campaign has ended, passing each status to {@code listener} at {@code interval}. */
+    /**
+     * Waits until the campaign has ended, passing each status to {@code listener} at {@code interval}.
+     *
+     * @throws InputException if the campaign has no injection point in scope
+     */
     public CampaignStatus awaitEnd(long campaignId, Duration interval, Consumer<CampaignStatus> listener) {
         while (true) {
-            CampaignStatus status = getStatus(campaignId, interval);
+            CampaignStatus status = checkScope(getStatus(campaignId, interval));
             listener.accept(status);
             if (hasEnded(status)) {
                 return status;
@@ -123,7 +127,7 @@ public final class CampaignClient {
      * is not complete for any size: a mesh with a verdict is searched again, and any other verdict is refused.
      */
     public CampaignStatus getExportableStatus(long campaignId) {
-        CampaignStatus status = getStatus(campaignId);
+        CampaignStatus status = checkScope(getStatus(campaignId));
         if (!status.getIsReconstructed()) {
             return status;
         }
@@ -219,6 +223,13 @@ public final class CampaignClient {
             request.setOffset(request.getOffset() + reply.getItemsCount());
             previous = reply;
         }
+    }
+
+    private static CampaignStatus checkScope(CampaignStatus status) {
+        if (status.getSummary().getHasEmptyScope()) {
+            throw new InputException(status.getSummary().getStopMessage());
+        }
+        return status;
     }
 
     private static UnavailableException createChangeError(long campaignId) {

@@ -57,6 +57,7 @@ public final class Search {
     private final TaskTable tasks;
     private final Conclusions conclusions;
     private final StrategyHost host;
+    private final ScopeCheck scopeCheck;
 
     private int roundCount;
 
@@ -99,6 +100,7 @@ public final class Search {
         this.tasks = new TaskTable(maxExperiments, options.workerCount());
         this.conclusions = new Conclusions(options, experiments, notes);
         this.host = new StrategyHost(options, experiments, tasks, notes, conclusions, isMesh);
+        this.scopeCheck = new ScopeCheck(options, host, run -> experiments.findJudgement(run) != null);
         inherited.forEachOrdered(this::inheritResult);
         if (getExperimentCount() > 0) {
             conclusions.addNotice("another version of ldfi ran the first " + getExperimentCount()
@@ -213,10 +215,15 @@ public final class Search {
             return -1;
         }
         return Math.min(
-                options.maxFaults(),
+                scopeCheck.isDecided() ? options.maxFaults() : 0,
                 Math.min(
                         host.getStrategy().getCompleteSize(),
                         conclusions.getTable().getConfirmedSize()));
+    }
+
+    /** Returns whether the search is complete only because no fault-free run reaches an injection point in scope. */
+    public boolean hasEmptyScope() {
+        return scopeCheck.isEmpty();
     }
 
     /** Returns the description of the first disagreement between results, or null. */
@@ -353,6 +360,9 @@ public final class Search {
         }
         experiments.recordResult(row, judgement, tasks.isFreshRun(taskId));
         roundCount = Math.max(roundCount, tasks.getRound(taskId));
+        if (!scopeCheck.isDecided()) {
+            scopeCheck.acceptResult(experiments.getExperiment(row), ran);
+        }
         if (getNondeterminism() == null) {
             conclusions.getTable().checkResult(row);
             // A cancelled run is counted, but its observation is for a strategy that has been replaced.
@@ -366,6 +376,9 @@ public final class Search {
     private void finishStep() {
         if (getNondeterminism() == null) {
             host.finishStep();
+            if (!scopeCheck.isDecided() && host.getStrategy().getCompleteSize() >= options.maxFaults()) {
+                scopeCheck.requestRuns(getRequestClasses(), roundCount + 1);
+            }
             tasks.openAffordableRuns();
         }
     }

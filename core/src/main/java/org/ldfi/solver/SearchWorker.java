@@ -151,7 +151,10 @@ public final class SearchWorker {
         TargetProfile profile = task.experiment().equals(options.createProfileRun())
                 ? TargetProfile.of(evidence, checked, offersProbes, options.filter())
                 : null;
-        return new TaskResult.Ran(task.id(), checked.judgement(), observation, elapsedMs, profile, 0, null);
+        boolean passesWithoutPoints = checked.judgement().outcome() == Outcome.PASS
+                && ScopeCheck.collectPoints(options, evidence, checked.root()).isEmpty();
+        return new TaskResult.Ran(
+                task.id(), checked.judgement(), observation, elapsedMs, profile, 0, null, passesWithoutPoints);
     }
 
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */

@@ -132,7 +132,8 @@ public final class SolverCodec {
                     .setJudgement(encodeJudgement(ran.judgement()))
                     .setObservation(ran.observation())
                     .setElapsedMs(ran.elapsedMs())
-                    .setPlanDigest(ran.planDigest()));
+                    .setPlanDigest(ran.planDigest())
+                    .setPassesWithoutPoints(ran.passesWithoutPoints()));
             if (ran.wholeRun() != null) {
                 builder.getRanBuilder()
                         .setWholeRun(encodeExperiment(ran.wholeRun().experiment()))
@@ -162,7 +163,8 @@ public final class SolverCodec {
                 ran.hasWholeRun()
                         ? new TaskResult.WholeRun(
                                 decodeExperiment(ran.getWholeRun()), decodeJudgement(ran.getWholeRunJudgement()))
-                        : null);
+                        : null,
+                ran.getPassesWithoutPoints());
     }
 
     public static ExperimentMessage encodeExperiment(Experiment experiment) {

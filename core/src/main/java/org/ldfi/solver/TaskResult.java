@@ -16,6 +16,7 @@ public sealed interface TaskResult {
      * @param elapsedMs how long the experiment held its worker
      * @param profile set for the answer to {@link SearchOptions#createProfileRun}
      * @param planDigest for a probe, the {@link StrategyWorker#getPlanDigest} of the worker that built it
+     * @param passesWithoutPoints whether a whole run passed and reached no injection point in scope
      * @param wholeRun set for a probe that the target ran as an ordinary experiment
      */
     record Ran(
@@ -25,10 +26,22 @@ public sealed interface TaskResult {
             long elapsedMs,
             @Nullable TargetProfile profile,
             long planDigest,
-            @Nullable WholeRun wholeRun)
+            @Nullable WholeRun wholeRun,
+            boolean passesWithoutPoints)
             implements TaskResult {
         public Ran(long taskId, Judgement judgement, ByteString observation, long elapsedMs) {
             this(taskId, judgement, observation, elapsedMs, null, 0, null);
+        }
+
+        public Ran(
+                long taskId,
+                Judgement judgement,
+                ByteString observation,
+                long elapsedMs,
+                @Nullable TargetProfile profile,
+                long planDigest,
+                @Nullable WholeRun wholeRun) {
+            this(taskId, judgement, observation, elapsedMs, profile, planDigest, wholeRun, false);
         }
     }
 

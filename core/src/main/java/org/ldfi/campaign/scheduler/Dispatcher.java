@@ -39,6 +39,9 @@ final class Dispatcher {
 
     private final CampaignOrder order = new CampaignOrder(queuesById.values());
 
+    /** The campaigns whose search is complete, and whose verdict needs a control run on each unchecked worker. */
+    private List<CampaignQueue> completeQueues = List.of();
+
     private int liveSlotCount;
     private long nowMs;
     /** Whether the commit window allows no further batch. */
@@ -107,7 +110,10 @@ final class Dispatcher {
         Set<Session> served = new LinkedHashSet<>();
         updateThrottle();
         // A verdict may wait for these control runs, so they precede the tasks of other campaigns.
-        assignControlRuns(CampaignQueue::isComplete, served);
+        completeQueues = queuesById.values().stream()
+                .filter(queue -> queue.campaign.needsTargetChecks() && queue.isComplete())
+                .toList();
+        assignControlRuns(completeQueues::contains, served);
         if (!hasWork()) {
             return served;
         }
@@ -244,6 +250,11 @@ final class Dispatcher {
     /** A worker that is short of memory loads another campaign only if it would be idle otherwise. */
     private @Nullable TaskEntry chooseTask(
             Session session, Predicate<CampaignQueue> isAllowed, Predicate<TaskEntry> fitsSlot) {
+        // Batches and shared slots are refilled before they are empty, which would never leave a slot for a control
+        // run.
+        if (!completeQueues.isEmpty() && completeQueues.stream().anyMatch(session::needsControlRun)) {
+            return null;
+        }
         if (session.poll.getIsShortOfMemory()) {
             TaskEntry entry = findFirstTask(session, isAllowed.and(session::holdsCampaign), fitsSlot);
             if (entry != null || session.getLeaseCount() > 0) {

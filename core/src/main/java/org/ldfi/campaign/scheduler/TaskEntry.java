@@ -55,7 +55,7 @@ final class TaskEntry {
         if (!(task instanceof Task.Run) || !queue.campaign.needsTargetChecks()) {
             return null;
         }
-        WorkerIdentity witness = queue.campaign.getWitnesses().findWitness(experimentKey);
+        WorkerIdentity witness = queue.campaign.findWitness(task.id(), experimentKey);
         return witness == null && twin != null && !twin.closed && !twin.ready ? twin.lastHolder : witness;
     }
 

@@ -18,6 +18,7 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.transfer.CampaignBlobs;
+import org.ldfi.solver.ScopeCheck;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
@@ -128,6 +129,12 @@ public final class Campaign {
         return witnesses;
     }
 
+    /** Returns the worker on which an experiment first failed or, without such a result, on which its task first got no answer. */
+    public @Nullable WorkerIdentity findWitness(long taskId, long experimentKey) {
+        WorkerIdentity witness = witnesses.findWitness(experimentKey);
+        return witness != null ? witness : failedAttempts.findWitness(taskId);
+    }
+
     /** Returns the time for which the counted tasks have held their workers. */
     public long getWorkerTimeUs() {
         return record.getExperimentTimeUs() + record.getSolverTimeUs();
@@ -226,7 +233,16 @@ public final class Campaign {
             summary.setCompleteUpTo(size);
             ProgressSampler.addSample(record, running.search(), getElapsedMs(step.timeMs()));
         } else if (record.getLastResultIndex() <= proposal.getBarrierIndex()) {
-            summary.setCompleteUpTo(size);
+            issueFinalVerdict(running.search(), step);
+        }
+    }
+
+    private void issueFinalVerdict(Search search, Step step) {
+        if (search.hasEmptyScope()) {
+            summary.setCompleteUpTo(0).setHasEmptyScope(true);
+            endCampaign(StopReason.STOP_REASON_UNTESTED, ScopeCheck.describeEmptyScope(search.getOptions()), step);
+        } else {
+            summary.setCompleteUpTo(summary.getMaxFaults());
             endCampaign(StopReason.STOP_REASON_COMPLETE, "", step);
         }
     }
@@ -296,7 +312,7 @@ public final class Campaign {
         return Verdicts.canResume(record, definition)
                 || (step.hasEndRecords()
                         && record.getStatusBuilder().getIsReconstructed()
-                        && summary.getStopReason() != StopReason.STOP_REASON_NONDETERMINISTIC);
+                        && Verdicts.hasSearchEnded(summary.getStopReason()));
     }
 
     /** Returns whether {@code definition} would resume this campaign, and so replay more than one part of its history. */
@@ -321,7 +337,7 @@ public final class Campaign {
     /** Replaces the budgets, and continues the campaign if it ended without an answer and can now make progress. */
     void resumeCampaign(CampaignDefinition definition, Step step) {
         setChangeIndex(step.index());
-        Submissions.checkVersion(definition, summary);
+        checkVersion(definition);
         if (!canResume(definition, step)) {
             return;
         }
@@ -351,6 +367,11 @@ public final class Campaign {
     /** Returns the size by which an ended campaign is retained, which is equal in every search version. */
     long getRetainedBytes() {
         return record.getRecordedBytes() > 0 ? record.getRecordedBytes() : getStoredBytes();
+    }
+
+    /** Refuses a definition that expects another target version than the results have. */
+    void checkVersion(CampaignDefinition definition) {
+        Submissions.checkVersion(definition, summary);
     }
 
     String getSubmissionKey() {

@@ -240,6 +240,8 @@ public final class CampaignStateMachine {
                 checkCampaignLimit(step);
             }
             campaign.resumeCampaign(definition, step);
+        } else {
+            campaign.checkVersion(definition);
         }
         putCampaign(campaign);
         return SubmitReply.newBuilder()

@@ -5,9 +5,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.AttemptFailure;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.solver.Task;
 
 /** The logged failures of a campaign's open tasks, and the rules for when they have repeated often enough. */
@@ -27,6 +29,17 @@ public final class FailedAttempts {
         return failure.getKind() == FailureKind.FAILURE_KIND_INTERNAL
                 || failure.getKind() == FailureKind.FAILURE_KIND_MEMORY
                 || (failure.getKind() == FailureKind.FAILURE_KIND_TARGET && failure.getFreshTarget());
+    }
+
+    /** Returns the worker of the task's first counted failure of the target, or null. */
+    @Nullable
+    WorkerIdentity findWitness(long taskId) {
+        for (AttemptFailure failure : getFailures(taskId)) {
+            if (failure.getKind() == FailureKind.FAILURE_KIND_TARGET && isCounted(failure)) {
+                return failure.getWorker();
+            }
+        }
+        return null;
     }
 
     /** Records a failure, unless the same attempt has been recorded. */

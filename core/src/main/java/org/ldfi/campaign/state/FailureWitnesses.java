@@ -68,6 +68,15 @@ public final class FailureWitnesses {
         return witness == null || mayConfirm(worker, witness, membership);
     }
 
+    /** Returns the number of members that may confirm a failure on {@code witness}, up to the number that a task needs. */
+    int countConfirmingMembers(WorkerIdentity witness, Membership membership) {
+        return (int) membership
+                .streamMembers()
+                .filter(member -> mayConfirm(member, witness, membership))
+                .limit(FailedAttempts.REQUIRED_FAILURE_COUNT)
+                .count();
+    }
+
     void clearWitnesses() {
         witnessesByKey.clear();
         internedWorkers.clear();

@@ -11,6 +11,7 @@ import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.Task;
@@ -41,6 +42,11 @@ final class ReportHandler {
 
     Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
         String workerId = worker.getWorkerId();
+        // The releases without end records counted a retired worker's results until the campaign ended.
+        if (membership.getState(workerId) == WorkerState.WORKER_STATE_RETIRED
+                && (!campaign.isRunning() || step.hasEndRecords())) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
         if (campaign.needsTargetChecks()) {
             String mixedBuilds = targetChecks.findMixedBuilds(report, workerId);
             if (mixedBuilds != null) {
@@ -50,6 +56,15 @@ final class ReportHandler {
             Disposition refusal = targetChecks.checkReport(report, workerId, membership);
             if (refusal == Disposition.DISPOSITION_WRONG_VERSION && !targetChecks.isVersionChosen()) {
                 endWithMixedVersions(targetChecks.describeMixedVersions(workerId), step);
+            }
+            String nondeterminism = TaskReports.findControlNondeterminism(report);
+            if (nondeterminism != null && refusal != Disposition.DISPOSITION_WRONG_VERSION && step.hasCurrentSearch()) {
+                summary.clearCompleteUpTo();
+                campaign.endCampaign(
+                        StopReason.STOP_REASON_NONDETERMINISTIC,
+                        "the target is not deterministic on worker " + workerId + ": " + nondeterminism,
+                        step);
+                return Disposition.DISPOSITION_CONTROL_FAILED;
             }
             if (refusal != null) {
                 return refusal;
@@ -61,9 +76,11 @@ final class ReportHandler {
             }
         } else if (!TaskReports.hasNoFailedControl(report)) {
             return Disposition.DISPOSITION_CONTROL_FAILED;
+        } else if (!campaign.isRunning() && targetChecks.hasOtherBuild(report, workerId)) {
+            return Disposition.DISPOSITION_WRONG_VERSION;
         }
         if (report.hasFailure()) {
-            applyFailure(report, membership.getMemberCount(), step);
+            applyFailure(report, worker, membership, step);
             return Disposition.DISPOSITION_FAILED_ATTEMPT;
         }
         return report.getResult().getKindCase() == TaskResultMessage.KindCase.KIND_NOT_SET
@@ -80,10 +97,13 @@ final class ReportHandler {
         }
     }
 
+    /** The result of a task that the search has withdrawn is counted too, so it needs a witness as well. */
     private boolean isFirstFailureOfTask(TaskReport report) {
         return report.getResult().hasRan()
                 && report.getResult().getRan().getJudgement().getOutcome() != OutcomeCode.OUTCOME_PASS
-                && campaign.getSearch().findOpenTask(report.getTaskId()) != null;
+                && report.getTaskId() >= 0
+                && report.getTaskId() < Integer.MAX_VALUE
+                && !countedTaskIds.get((int) report.getTaskId());
     }
 
     private Disposition applyResult(TaskReport report, Step step) {
@@ -133,7 +153,7 @@ final class ReportHandler {
         return Disposition.DISPOSITION_COUNTED;
     }
 
-    private void applyFailure(TaskReport report, int memberCount, Step step) {
+    private void applyFailure(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
         AttemptFailure failure = report.getFailure();
         long taskId = report.getTaskId();
         if (campaign.isRunning() && !step.hasCurrentSearch()) {
@@ -143,13 +163,26 @@ final class ReportHandler {
         Task task = !campaign.isRunning() ? null : campaign.getSearch().findOpenTask(taskId);
         if (task != null && failure.getKind() == FailureKind.FAILURE_KIND_LIMIT_EXCEEDED) {
             campaign.endCampaign(StopReason.STOP_REASON_LIMIT_EXCEEDED, failure.getMessage(), step);
-        } else if (task != null && failedAttempts.addAndCheckExhausted(taskId, failure, memberCount)) {
-            if (failure.getKind() == FailureKind.FAILURE_KIND_TARGET && task instanceof Task.Run) {
-                applyResult(TaskReports.toMissingEvidence(report), step);
-            } else {
-                campaign.endCampaign(
-                        StopReason.STOP_REASON_INTERNAL_ERROR, failedAttempts.describeFailures(task), step);
-            }
+        } else if (task instanceof Task.Run run && failure.getKind() == FailureKind.FAILURE_KIND_TARGET) {
+            applyTargetFailure(report, run, worker, membership, step);
+        } else if (task != null && failedAttempts.addAndCheckExhausted(taskId, failure, membership.getMemberCount())) {
+            campaign.endCampaign(StopReason.STOP_REASON_INTERNAL_ERROR, failedAttempts.describeFailures(task), step);
+        }
+    }
+
+    /** A target that gives no answer may be one machine's broken copy, so only attempts that confirm the first one count. */
+    private void applyTargetFailure(
+            TaskReport report, Task.Run run, WorkerIdentity worker, Membership membership, Step step) {
+        WorkerIdentity witness = campaign.needsTargetChecks()
+                ? campaign.findWitness(run.id(), FailureWitnesses.computeKey(run.experiment()))
+                : null;
+        if (witness != null && !witnesses.mayConfirm(worker, witness, membership)) {
+            return;
+        }
+        int memberCount =
+                witness == null ? membership.getMemberCount() : witnesses.countConfirmingMembers(witness, membership);
+        if (failedAttempts.addAndCheckExhausted(run.id(), report.getFailure(), memberCount)) {
+            applyResult(TaskReports.toMissingEvidence(report), step);
         }
     }
 

@@ -122,6 +122,16 @@ public final class TargetChecks {
                 .orElse(null);
     }
 
+    /** Returns whether a report that arrives after the campaign's end shows another build than the counted results. */
+    boolean hasOtherBuild(TaskReport report, String workerId) {
+        JudgementMessage judgement = report.hasControl()
+                ? report.getControl()
+                : report.getResult().getRan().getJudgement();
+        return report.getResult().hasRan()
+                && ((isPass(judgement) && !judgement.getTargetVersion().equals(summary.getTargetVersion()))
+                        || findMixedBuilds(report, workerId) != null);
+    }
+
     /** Records what {@code report} shows about its worker, and returns why it is refused, or null if it is accepted. */
     @Nullable
     Disposition checkReport(TaskReport report, String workerId, Membership membership) {

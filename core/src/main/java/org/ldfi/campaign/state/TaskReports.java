@@ -1,5 +1,6 @@
 package org.ldfi.campaign.state;
 
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.TaskReport;
@@ -30,6 +31,14 @@ final class TaskReports {
     /** Returns whether {@code report} is a result that every search version accepts, whatever the other workers did. */
     static boolean hasNoFailedControl(TaskReport report) {
         return !report.hasControl() || TargetChecks.isPass(report.getControl());
+    }
+
+    /** Returns the target's own report of nondeterminism in a control run, which no search sees; or null. */
+    static @Nullable String findControlNondeterminism(TaskReport report) {
+        JudgementMessage control = report.hasControl() || report.getTaskId() != TargetChecks.CONTROL_TASK_ID
+                ? report.getControl()
+                : report.getResult().getRan().getJudgement();
+        return control.hasNondeterminism() ? control.getNondeterminism() : null;
     }
 
     static TaskMessage.Run parseRun(TaskReport report) {

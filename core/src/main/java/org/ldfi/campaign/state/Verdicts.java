@@ -27,7 +27,8 @@ final class Verdicts {
     static boolean retractOnConflict(CampaignRecord.Builder record, TaskResultMessage counted, TaskReport copy) {
         Judgement first = SolverCodec.decodeJudgement(counted.getRan().getJudgement());
         Judgement second = SolverCodec.decodeJudgement(copy.getResult().getRan().getJudgement());
-        if (first.agreesWith(second)) {
+        // A probe has no outcome, and a worker with a later plan cannot run it.
+        if (first.agreesWith(second) || TaskReports.decodeRun(copy).experiment().isProbe()) {
             return false;
         }
         retractVerdict(
@@ -46,6 +47,13 @@ final class Verdicts {
         }
         setVerdict(summary.clearCompleteUpTo(), StopReason.STOP_REASON_NONDETERMINISTIC, conflict);
         record.getStatusBuilder().addNotices(conflict);
+    }
+
+    /** Returns whether the search ran to its end, and was not stopped. */
+    static boolean hasSearchEnded(StopReason reason) {
+        return reason == StopReason.STOP_REASON_COMPLETE
+                || reason == StopReason.STOP_REASON_FLAKY
+                || reason == StopReason.STOP_REASON_UNTESTED;
     }
 
     /** Returns whether the campaign has no final answer, and can make progress under the budgets of {@code definition}. */

@@ -1,0 +1,253 @@
+package org.ldfi.campaign.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.proto.LogPosition;
+import org.ldfi.campaign.proto.MembershipRequest;
+import org.ldfi.campaign.proto.ReportRequest;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.Verdict;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.campaign.state.FailureWitnesses;
+import org.ldfi.campaign.state.TargetChecks;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchVersion;
+import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.TaskMessage;
+
+/** Which reports may decide or retract the verdict on a target that is deployed on the workers' machines. */
+class ReportAcceptanceTest {
+    private static final long TIMEOUT_MS = 60_000;
+    private static final String TOLERATED_FAULT = "crash:ratings.0";
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(2, CoordinatorOptions.DEFAULT);
+
+    @Test
+    void aLateFailureOfAMemberRetractsTheVerdict() {
+        awaitPass(definePassingCampaign());
+
+        sendReport(toFailure(findCommittedReport(report -> report.getResult().hasRan())));
+
+        assertThat(cluster.getStatus(1).getSummary().getRetractedVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+    }
+
+    @Test
+    void aLateFailureOfARetiredWorkerIsRefused() {
+        awaitPass(definePassingCampaign());
+        cluster.call(coordinator -> coordinator.changeMembership(
+                MembershipRequest.newBuilder().setRetireWorkerId("worker-0").build()));
+
+        assertThat(sendReport(toFailure(
+                        findCommittedReport(report -> report.getResult().hasRan()))))
+                .isEqualTo(Disposition.DISPOSITION_DISCARDED);
+        assertThat(cluster.getStatus(1).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLateResultOfABuildWithoutTheExpectedVersionIsRefused(boolean isPass) {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        deployVersion(definition, "v1");
+        awaitPass(definition);
+        TaskReport.Builder pass =
+                findCommittedReport(report -> report.getResult().hasRan());
+        pass.getResultBuilder()
+                .getRanBuilder()
+                .getJudgementBuilder()
+                .clearTargetVersion()
+                .setEvidenceDigest(7);
+
+        assertThat(sendReport(isPass ? pass : toFailure(pass))).isEqualTo(Disposition.DISPOSITION_WRONG_VERSION);
+        assertThat(cluster.getStatus(1).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+    }
+
+    @Test
+    void aLateProbeThatItsWorkerCouldNotRunRetractsNothing() {
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, 2, SearchOptions.Mode.GUARDED);
+        cluster.getTarget("example").probeBehaviour = (host, trace) -> trace;
+        cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(500)), 10 * TIMEOUT_MS);
+
+        sendReport(toFailure(
+                findCommittedReport(report -> SolverCodec.parseMessage(TaskMessage.Run.parser(), report.getRun())
+                                .getExperiment()
+                                .getProbeId()
+                        > 0)));
+
+        assertThat(cluster.getStatus(1).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+    }
+
+    @Test
+    void nondeterminismInAControlRunEndsTheCampaign() {
+        long id = cluster.submit(definePassingCampaign().setExperimentDelayMs(1_000));
+        cluster.simulator.runUntil(
+                () -> cluster.getCampaign(id).getTargetChecks().hasPassed(), TIMEOUT_MS);
+        TaskReport.Builder control =
+                findCommittedReport(report -> report.getResult().hasRan()).setTaskId(TargetChecks.CONTROL_TASK_ID);
+        control.getResultBuilder()
+                .setTaskId(TargetChecks.CONTROL_TASK_ID)
+                .getRanBuilder()
+                .getJudgementBuilder()
+                .setNondeterminism("a cache differs");
+
+        sendReport(control.setControl(control.getResult().getRan().getJudgement()));
+
+        CampaignSummary summary = cluster.awaitEnd(id, TIMEOUT_MS);
+        assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_NONDETERMINISTIC);
+        assertThat(summary.getStopMessage()).contains("a cache differs");
+    }
+
+    @Test
+    void aTargetThatExitsOnlyOnOneMachineGivesNoFinding() {
+        cluster.addWorker(1);
+        SimulatedWorker healthy = cluster.addWorker(1);
+        healthy.machine = "other";
+        healthy.taskTimeMs = () -> 500;
+        healthy.restart();
+        cluster.simulator.runFor(1_000);
+
+        assertPassesIfOnlyOneWorkerIsHealthy(healthy);
+    }
+
+    @Test
+    void aTargetThatExitsOnlyOnOneWorkerGivesNoFinding() {
+        assertPassesIfOnlyOneWorkerIsHealthy(cluster.getWorker("worker-1"));
+    }
+
+    @Test
+    void aFailureOfAWithdrawnTaskHasAWitness() {
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("fan-out", Meshes.createFanOut(3), 1, SearchOptions.Mode.GUARDED);
+        Experiment guess = new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash:leaf0.0")));
+        definition.getSearchOptionsBuilder().addWarmStart(SolverCodec.encodeExperiment(guess));
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("fan-out").behaviour = (run, evidence) -> {
+            if (run.experiment().equals(guess)) {
+                // Meanwhile the plain evidence of the fault-free run ends the guarded search, and withdraws this task.
+                cluster.getWorker(run.host()).getProcess().pause(500);
+            }
+            return Breakage.VIOLATION.answer(evidence);
+        };
+        long id = cluster.submit(definition.setExperimentDelayMs(100));
+
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getSearch().findJudgement(guess) != null, TIMEOUT_MS);
+
+        assertThat(cluster.getCampaign(id).getWitnesses().findWitness(FailureWitnesses.computeKey(guess)))
+                .isNotNull();
+    }
+
+    @Test
+    void aRepeatedKeyWithAnotherTargetVersionIsRefused() {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        deployVersion(definition, "v1");
+        awaitPass(definition);
+        assertThat(cluster.submit(definition)).isEqualTo(1);
+
+        deployVersion(definition, "v2");
+
+        assertThatThrownBy(() -> cluster.submit(definition)).hasMessageContaining("has the version 'v1'");
+    }
+
+    @Test
+    void controlRunsGetASlotBesideBatchesOfCheapExperiments() {
+        for (int index = 0; index < 4; index++) {
+            cluster.addWorker(1);
+        }
+        cluster.checker.comparesWithOracle = false;
+        long largeId =
+                cluster.submit(cluster.defineCampaign("large", Meshes.createFanOut(30), 3, SearchOptions.Mode.WHOLE_RUN)
+                        .setExperimentDelayMs(20));
+        cluster.simulator.runFor(3_000);
+
+        long id = cluster.submit(
+                cluster.defineDeployedCampaign("short", Meshes.createFanOut(1), 0, SearchOptions.Mode.WHOLE_RUN));
+        cluster.simulator.runFor(3_000);
+
+        assertThat(cluster.getStatus(id).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+        assertThat(cluster.getCampaign(largeId).isRunning()).isTrue();
+    }
+
+    /** The pause is shorter than the eviction timeout, so the healthy worker stays a member. */
+    private void assertPassesIfOnlyOneWorkerIsHealthy(SimulatedWorker healthy) {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        cluster.getTarget("example").behaviour = (run, evidence) ->
+                run.host().equals(healthy.host) || run.experiment().faults().size() == 0
+                        ? evidence
+                        : Breakage.NO_ANSWER.answer(evidence);
+        healthy.getProcess().pause(6_500);
+
+        awaitPass(definition);
+    }
+
+    private CampaignDefinition.Builder definePassingCampaign() {
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN);
+        definition.getSearchOptionsBuilder().addInclude(TOLERATED_FAULT);
+        cluster.checker.comparesWithOracle = false;
+        return definition;
+    }
+
+    private void deployVersion(CampaignDefinition.Builder definition, String version) {
+        definition.getTargetBuilder().setVersion(version);
+        cluster.getTarget("example").behaviour =
+                (run, evidence) -> new Evidence(true, null, version, true, true, evidence.spans());
+    }
+
+    private void awaitPass(CampaignDefinition.Builder definition) {
+        assertThat(cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS).getVerdict())
+                .isEqualTo(Verdict.VERDICT_NO_BUG);
+    }
+
+    private List<LogEntry> listEntries() {
+        return cluster.consensus.committed.stream()
+                .map(entry -> SolverCodec.parseMessage(LogEntry.parser(), entry.data()))
+                .toList();
+    }
+
+    private TaskReport.Builder findCommittedReport(Predicate<TaskReport> predicate) {
+        return listEntries().stream()
+                .flatMap(entry -> entry.getCommandsList().stream())
+                .flatMap(command -> command.getReports().getReportsList().stream())
+                .filter(predicate.and(report -> report.getTaskId() != TargetChecks.CONTROL_TASK_ID))
+                .findFirst()
+                .orElseThrow()
+                .toBuilder();
+    }
+
+    /** Turns {@code pass} into a failure, whose control run has the judgement of that pass. */
+    private static TaskReport.Builder toFailure(TaskReport.Builder pass) {
+        return pass.setControl(pass.getResult().getRan().getJudgement())
+                .clearIsCompressed()
+                .setResult(
+                        SolverCodec.encodeResult(SearchWorker.reduceTargetFailure(pass.getTaskId(), "no answer", 0)));
+    }
+
+    private Disposition sendReport(TaskReport.Builder report) {
+        List<LogEntry> entries = listEntries();
+        ReportRequest request = ReportRequest.newBuilder()
+                .setWorker(WorkerIdentity.newBuilder().setWorkerId("worker-0").setSearchVersion(SearchVersion.CURRENT))
+                .setPosition(LogPosition.newBuilder()
+                        .setLeaderNonce(entries.get(entries.size() - 1).getLeaderNonce()))
+                .addReports(report)
+                .build();
+        return cluster.call(coordinator -> coordinator.reportResults(request)).getDispositions(0);
+    }
+}
