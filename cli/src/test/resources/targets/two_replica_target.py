@@ -6,11 +6,12 @@ import time
 from ldfi_plain import Context, serve_handlers
 
 MODE = sys.argv[1]
+SERVICE = "vault" if MODE == "moved" else "bank"
 
 
 def run_client(context: Context) -> str:
     call_name = "charge" if MODE == "renamed" else "pay"
-    if any(context.call_instance(call_name, f"bank.{index}", 50) == "ok" for index in range(2)):
+    if any(context.call_instance(call_name, f"{SERVICE}.{index}", 50) == "ok" for index in range(2)):
         return "pass"
     if MODE == "exit":
         sys.exit(1)
@@ -19,4 +20,4 @@ def run_client(context: Context) -> str:
     return "pass" if MODE == "fixed" else "not paid"
 
 
-serve_handlers({"client": run_client, "bank": lambda context: "ok"})
+serve_handlers({"client": run_client, SERVICE: lambda context: "ok"})

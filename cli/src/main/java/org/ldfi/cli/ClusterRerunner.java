@@ -118,7 +118,9 @@ record ClusterRerunner(
         if (targetVersion != null && !targetVersion.equals(summary.getTargetVersion())) {
             return List.of();
         }
-        if (status.getFindingsCount() > 0 || summary.getStopReason() != StopReason.STOP_REASON_COMPLETE) {
+        boolean hasFinishedSearch =
+                summary.getStopReason() == StopReason.STOP_REASON_COMPLETE || summary.getHasEmptyScope();
+        if (status.getFindingsCount() > 0 || !hasFinishedSearch) {
             return CampaignClient.decodeFindings(status).stream()
                     .map(finding ->
                             Rerun.of(finding.experiment(), finding.judgement().withCause(finding.cause()), true))

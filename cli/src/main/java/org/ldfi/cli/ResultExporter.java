@@ -43,7 +43,6 @@ final class ResultExporter {
     private final Path path;
     private final RemainingWork remainingWork;
 
-    private long injectedExperimentCount;
     private boolean hasRealTimeRun;
     private long auditedSetCount;
     private long runSetCount;
@@ -101,7 +100,7 @@ final class ResultExporter {
     private ExperimentRecord countExperiment(CountedExperiment counted) {
         Experiment experiment = counted.experiment();
         Judgement judgement = counted.judgement();
-        injectedExperimentCount += experiment.faults().size() > 0 ? 1 : 0;
+
         remainingWork.countExperiment(experiment);
         hasRealTimeRun |= judgement.isRealTime();
         auditedSetCount += counted.purpose() == Purpose.AUDIT ? 1 : 0;
@@ -128,11 +127,7 @@ final class ResultExporter {
     private CampaignResult createResult(List<ProgressSample> progress) {
         Verdict verdict = getVerdict(summary);
         CampaignResult.Scope scope = createScope();
-        // The inferred search injects its faults inside probes, and does not start without a point in scope.
-        boolean hasPoints = injectedExperimentCount > 0 || scope.search().equals("inferred");
-        if (verdict == Verdict.NO_BUG && options.maxFaults() > 0 && !hasPoints) {
-            throw CampaignSize.createNoPointsError(options);
-        }
+
         List<String> notices = new ArrayList<>(status.getNoticesList());
         if (!summary.getStopMessage().isEmpty() && !notices.contains(summary.getStopMessage())) {
             notices.add(summary.getStopMessage());

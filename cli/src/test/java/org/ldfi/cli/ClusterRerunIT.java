@@ -26,7 +26,7 @@ class ClusterRerunIT {
                     .assertExitCode(ExitCode.OK);
             shell.runCommand("mkdir client && cp -r nodes/cluster.json nodes/tls client")
                     .assertExitCode(ExitCode.OK);
-            for (String mode : List.of("error", "fixed")) {
+            for (String mode : List.of("error", "fixed", "moved")) {
                 String command = "env PYTHONPATH='" + Examples.findFile("targets") + "' python3 -B '"
                         + Path.of("cli/src/test/resources/targets/two_replica_target.py")
                                 .toAbsolutePath() + "' " + mode;
@@ -57,6 +57,10 @@ class ClusterRerunIT {
                     .startsWith("STILL FAILING")
                     .contains("0 new, 1 ongoing");
             assertThat(wednesday.assertExitCode(ExitCode.OK).out()).contains("0 unknown, 1 resolved");
+            CommandResult moved =
+                    runNight("moved", "moved", "--max-faults=1", "--baseline", directory.resolve("monday"));
+            assertThat(moved.assertExitCode(ExitCode.OK).out())
+                    .contains("1 unknown, 0 resolved", "did not reach its faults");
         } finally {
             shell.runCommand("ldfi cluster down --dir nodes").assertExitCode(ExitCode.OK);
         }
