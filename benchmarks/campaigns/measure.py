@@ -83,7 +83,9 @@ class Driver:
         if arguments.cluster:
             shutil.copytree(arguments.cluster, cluster_directory)
         else:
-            arguments.builds[0].run_command("cluster", "init", "--dir", cluster_directory, "--workers", 1)
+            arguments.builds[0].run_command(
+                "cluster", "init", "--dir", cluster_directory, "--workers", 1, "--standbys", 0
+            )
         self._placement = Placement(cluster_directory, arguments.host, arguments.hosts[arguments.first_worker_host:])
 
     def measure_run(self, case_name: str, build: Build) -> dict[str, Any]:

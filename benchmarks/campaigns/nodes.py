@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import ssl
 import subprocess
@@ -93,6 +94,8 @@ class LocalNodes:
         self._thread = threading.Thread(target=self._follow_schedule)
         self.coordinators: dict[str, Node] = {}
         self.workers: dict[int, Node] = {}
+        # Each run starts a new log, which the records of the previous run would prevent.
+        shutil.rmtree(self._cluster_directory / "run", ignore_errors=True)
         for name in placement.list_coordinator_names():
             self.coordinators[name] = self._start_node("coordinator", name, COORDINATOR_JAVA_OPTIONS)
         worker_indexes = placement.list_worker_indexes(case.worker_count)

@@ -5,6 +5,7 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.launch.LocalClusters;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -17,6 +18,7 @@ final class ClusterInitCommand extends DirectoryCommand {
     int run(ClusterDirectory directory) throws IOException {
         ClusterConfig config = size.createConfig();
         directory.create(config);
+        LocalClusters.OF_USER.addCluster(directory);
         getOut().println("Created " + directory.root() + ". Copy it to each machine, then run:");
         for (CoordinatorAddress address : config.listNodes()) {
             getOut().printf("  on %s: ldfi coordinator --dir DIR --name %s%n", address.host(), address.name());

@@ -12,7 +12,14 @@ import picocli.CommandLine.Command;
 final class DownCommand extends DirectoryCommand {
     @Override
     int run(ClusterDirectory directory) throws IOException, InterruptedException {
-        getOut().println("Stopped " + Shutdown.stopAll(directory) + " nodes.");
-        return ExitCode.OK;
+        Shutdown.Result result = Shutdown.stopAll(directory);
+        getOut().println("Stopped " + result.nodeCount() + " nodes.");
+        if (result.namesWithoutSnapshot().isEmpty()) {
+            return ExitCode.OK;
+        }
+        getErr().println("ldfi: " + String.join(", ", result.namesWithoutSnapshot())
+                + " stopped without writing a snapshot, as on a full or slow disk. Nothing is lost; before an upgrade,"
+                + " repair the disk, start the cluster and stop it again.");
+        return result.namesWithoutSnapshot().size() < result.activeCount() ? ExitCode.OK : ExitCode.INCOMPLETE;
     }
 }

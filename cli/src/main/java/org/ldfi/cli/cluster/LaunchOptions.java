@@ -11,6 +11,7 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.launch.ClusterReport;
 import org.ldfi.cluster.launch.JvmSizing;
 import org.ldfi.cluster.launch.Launcher;
@@ -44,15 +45,8 @@ final class LaunchOptions {
 
     /**
      * Starts the nodes that are down, prints the status once they are ready, and returns the exit code.
-     *
-     * @param changes membership changes to make as soon as there is a leader
      */
-    int startAndAwait(
-            ClusterDirectory directory,
-            ClusterConfig config,
-            PrintWriter out,
-            PrintWriter err,
-            MembershipRequest... changes)
+    int startAndAwait(ClusterDirectory directory, ClusterConfig config, PrintWriter out, PrintWriter err)
             throws IOException, InterruptedException {
         Launcher launcher = new Launcher(
                 directory,
@@ -60,8 +54,12 @@ final class LaunchOptions {
         err.println(
                 "Started " + launcher.startMissingNodes() + " nodes; their logs are in " + directory.getLogDirectory());
         try (RemoteCluster cluster = RemoteCluster.connect(directory, Role.COORDINATOR)) {
-            for (MembershipRequest change : changes) {
-                new CampaignClient(cluster.getClient(), timeout).changeMembership(change);
+            if (MarkerFile.MIN_WORKERS_PENDING.exists(directory)) {
+                new CampaignClient(cluster.getClient(), timeout)
+                        .changeMembership(MembershipRequest.newBuilder()
+                                .setSetMinWorkers(config.minWorkers())
+                                .build());
+                MarkerFile.MIN_WORKERS_PENDING.delete(directory);
             }
             ClusterReport report = launcher.awaitReady(cluster.getChannels(), timeout);
             ReportText.printSummary(report, out);

@@ -1,11 +1,13 @@
 package org.ldfi.cli.cluster;
 
+import java.io.IOException;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.tls.Role;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -15,9 +17,12 @@ abstract class MembershipCommand extends DirectoryCommand {
     abstract MembershipRequest createRequest();
 
     @Override
-    final int run(ClusterDirectory directory) {
+    final int run(ClusterDirectory directory) throws IOException {
         try (RemoteCluster cluster = RemoteCluster.connect(directory, Role.COORDINATOR)) {
             ClusterStatus status = new CampaignClient(cluster.getClient()).changeMembership(createRequest());
+            if (createRequest().hasSetMinWorkers()) {
+                MarkerFile.MIN_WORKERS_PENDING.delete(directory);
+            }
             getOut().printf(
                             "%d workers are live; min_workers is %d.%n",
                             status.getLiveWorkerCount(), status.getMinWorkers());

@@ -45,6 +45,11 @@ final class RestoreCommand extends DirectoryCommand {
                                 + "What was acknowledged after the backup is no longer served; each coordinator keeps its"
                                 + " previous log as superseded-TIME/.%n",
                         destination, coordinatorName);
+        if (!directory.readConfig().standbys().isEmpty()) {
+            getOut().printf(
+                            "If 'ldfi cluster status' then lists %s as unused-backup, a standby had replaced it; restore the backup on a voter.%n",
+                            coordinatorName);
+        }
         return ExitCode.OK;
     }
 

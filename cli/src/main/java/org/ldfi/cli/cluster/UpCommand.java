@@ -3,9 +3,10 @@ package org.ldfi.cli.cluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.MarkerFile;
+import org.ldfi.cluster.launch.LocalClusters;
 import org.ldfi.cluster.launch.Shutdown;
 import org.ldfi.model.InputException;
 import picocli.CommandLine.Command;
@@ -31,6 +32,7 @@ final class UpCommand extends DirectoryCommand {
         ClusterConfig config = size.createConfig();
         LaunchOptions.fitMachine(config);
         directory.create(config);
+        LocalClusters.OF_USER.addCluster(directory);
         try {
             return launch.startAndAwait(directory, config, getOut(), getErr());
         } catch (InputException e) {
@@ -43,6 +45,9 @@ final class UpCommand extends DirectoryCommand {
         ClusterConfig previous = directory.readConfig();
         ClusterConfig config = size.updateConfig(previous);
         LaunchOptions.fitMachine(config);
+        if (size.hasMinWorkers() || config.minWorkers() != previous.minWorkers()) {
+            MarkerFile.MIN_WORKERS_PENDING.create(directory);
+        }
         if (!config.equals(previous)) {
             directory.writeConfig(config);
             List<String> changedNames = new ArrayList<>(previous.listWorkerNames());
@@ -51,12 +56,6 @@ final class UpCommand extends DirectoryCommand {
             }
             Shutdown.stopNodes(directory, changedNames::contains);
         }
-        if (!size.hasMinWorkers() && config.minWorkers() == previous.minWorkers()) {
-            return launch.startAndAwait(directory, config, getOut(), getErr());
-        }
-        MembershipRequest change = MembershipRequest.newBuilder()
-                .setSetMinWorkers(config.minWorkers())
-                .build();
-        return launch.startAndAwait(directory, config, getOut(), getErr(), change);
+        return launch.startAndAwait(directory, config, getOut(), getErr());
     }
 }

@@ -60,6 +60,17 @@ public record PidFile(ClusterDirectory directory, String nodeName) {
         return Files.exists(getFile());
     }
 
+    /** Returns whether {@code pid} is that of the last process that has run the node from this directory. */
+    public boolean containsPid(String pid) {
+        try {
+            return Files.readString(getFile(), StandardCharsets.ISO_8859_1).equals(pid + "\n");
+        } catch (NoSuchFileException e) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Returns the pid of the running or paused node. */
     public OptionalLong findPid() {
         try (FileChannel channel = FileChannel.open(getFile())) {

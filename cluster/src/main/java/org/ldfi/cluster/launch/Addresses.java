@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,6 +22,10 @@ public final class Addresses {
     private static final int MIN_LOCAL_PORT = 10_000;
 
     private static final int MAX_LOCAL_PORT = 16_383;
+
+    /** Directories of old clusters that are never deleted must not exhaust the range. */
+    private static final int MAX_ASSIGNED_PORT_COUNT = (MAX_LOCAL_PORT - MIN_LOCAL_PORT) / 4;
+
     private static final int MAX_RESERVED_CLUSTER_COUNT = 16;
     private static final Deque<PortReservations> RESERVATIONS = new ArrayDeque<>();
     private static final String LOOPBACK_HOST = "127.0.0.1";
@@ -47,7 +52,7 @@ public final class Addresses {
                 .toList();
     }
 
-    /** Returns loopback addresses on consecutive free ports, which no other cluster is given while this process runs. */
+    /** Returns loopback addresses on consecutive free ports, which are locked while this process runs. */
     public static synchronized List<CoordinatorAddress> chooseLocal(int coordinatorCount, int standbyCount) {
         if (RESERVATIONS.size() == MAX_RESERVED_CLUSTER_COUNT) {
             RESERVATIONS.remove().close();
@@ -55,9 +60,8 @@ public final class Addresses {
         RESERVATIONS.add(new PortReservations());
         int nodeCount = coordinatorCount + standbyCount;
         try {
-            int firstPort = RESERVATIONS
-                    .getLast()
-                    .reservePorts(MIN_LOCAL_PORT, MAX_LOCAL_PORT, nodeCount * CoordinatorAddress.PORT_COUNT);
+            int firstPort = reserveUnassignedPorts(
+                    RESERVATIONS.getLast(), LocalClusters.OF_USER, nodeCount * CoordinatorAddress.PORT_COUNT);
             return IntStream.range(0, nodeCount)
                     .mapToObj(index -> CoordinatorAddress.of(
                             formatName(index, coordinatorCount),
@@ -66,6 +70,19 @@ public final class Addresses {
                     .toList();
         } catch (IOException e) {
             throw new InputException("cannot reserve ports for the coordinators: " + e.getMessage(), e);
+        }
+    }
+
+    /** Reserves {@code portCount} consecutive ports that none of {@code clusters} has, and returns the first. */
+    static int reserveUnassignedPorts(PortReservations reservations, LocalClusters clusters, int portCount)
+            throws IOException {
+        while (true) {
+            // A rejected range stays locked, so the loop ends at the latest when no range is left.
+            int firstPort = reservations.reservePorts(MIN_LOCAL_PORT, MAX_LOCAL_PORT, portCount);
+            Set<Integer> assignedPorts = clusters.collectPorts(MAX_ASSIGNED_PORT_COUNT);
+            if (IntStream.range(firstPort, firstPort + portCount).noneMatch(assignedPorts::contains)) {
+                return firstPort;
+            }
         }
     }
 

@@ -102,7 +102,7 @@ public final class Backups {
         return voters;
     }
 
-    private static void checkStopped(ClusterDirectory directory) {
+    private static void checkStopped(ClusterDirectory directory) throws IOException {
         List<String> localNames =
                 NodeProcess.listAll(directory).stream().map(NodeProcess::name).toList();
         for (CoordinatorAddress address : directory.readConfig().listNodes()) {

@@ -31,6 +31,7 @@ import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.proto.NodeStateRequest;
 import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.raft.Blockers;
+import org.ldfi.cluster.raft.Histories;
 import org.ldfi.cluster.raft.RejoinRule;
 import org.ldfi.cluster.rpc.Rpc;
 
@@ -99,7 +100,7 @@ public final class ClusterInspector {
             if (voters.contains(address.name())) {
                 addCoordinator(address, state.orElse(null), status != null && state.equals(leader));
             } else {
-                addStandby(address, state.orElse(null));
+                addStandby(address, state.orElse(null), states);
             }
         }
         if (status == null) {
@@ -148,7 +149,7 @@ public final class ClusterInspector {
     }
 
     /** A node that does not vote never degrades the cluster. */
-    private void addStandby(CoordinatorAddress address, @Nullable NodeState state) {
+    private void addStandby(CoordinatorAddress address, @Nullable NodeState state, List<NodeState> states) {
         if (state == null) {
             addUnreachable(address, "standby");
             return;
@@ -156,7 +157,7 @@ public final class ClusterInspector {
         boolean isCompatible = state.getMembership().equals(config.describeMembership());
         String stateName = switch (state.getPhase()) {
             case PHASE_STANDBY -> isCompatible ? "standby" : "unready";
-            case PHASE_REPLACED -> "replaced";
+            case PHASE_REPLACED -> Histories.hasUnappliedBackup(state, states) ? "unused-backup" : "replaced";
             default -> "unready";
         };
         nodes.add(new Node(
@@ -206,10 +207,14 @@ public final class ClusterInspector {
         String reportedPid = worker.getLabelsOrDefault(WorkerNode.PID_LABEL, "");
         boolean isLive = worker.getState() == WorkerState.WORKER_STATE_LIVE;
         String state = worker.getState().name().replace("WORKER_STATE_", "").toLowerCase(Locale.ROOT);
+        // A worker of this name may have moved to another machine, so an unlocked file counts only for its own pid.
+        boolean hasEnded = localPid == null
+                ? new PidFile(directory, name).containsPid(reportedPid)
+                : !reportedPid.equals(localPid.toString());
         Long pid = localPid;
         if (worker.getState() == WorkerState.WORKER_STATE_UNSPECIFIED) {
             state = hasLeader ? "absent" : "unknown";
-        } else if (isLive && new PidFile(directory, name).exists() && !reportedPid.equals(String.valueOf(localPid))) {
+        } else if (isLive && hasEnded) {
             // The leader has not yet noticed that this process has ended.
             state = "silent";
             blockers.add(Blockers.create(name + " has stopped", "run 'ldfi cluster up', or wait for its eviction"));

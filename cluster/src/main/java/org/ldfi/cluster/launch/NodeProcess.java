@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.PidFile;
 
 /**
  * The JVM of a node on this machine, identified by its command line. A pid file is absent while the JVM starts, and in
@@ -22,9 +23,13 @@ record NodeProcess(String name, ProcessHandle process) {
             Pattern.DOTALL);
 
     /** Returns the starting, running and paused nodes of {@code directory}. */
-    static List<NodeProcess> listAll(ClusterDirectory directory) {
+    static List<NodeProcess> listAll(ClusterDirectory directory) throws IOException {
+        // The command line of a node names another path if the directory has been renamed.
+        List<Long> lockedPids = PidFile.listAll(directory).stream()
+                .flatMap(file -> file.findPid().stream().boxed())
+                .toList();
         return ProcessHandle.allProcesses()
-                .filter(process -> usesDirectory(process, directory))
+                .filter(process -> lockedPids.contains(process.pid()) || usesDirectory(process, directory))
                 .flatMap(process -> findOption(process, "name").map(name -> new NodeProcess(name, process)).stream())
                 .toList();
     }
@@ -32,6 +37,10 @@ record NodeProcess(String name, ProcessHandle process) {
     /** Returns false for a zombie too, which has no command line. */
     boolean isRunning() {
         return process.isAlive() && !readOptions(process).isEmpty();
+    }
+
+    Optional<String> findBindHost() {
+        return findOption(process, "bind");
     }
 
     /** Returns the value of {@code --data-dir}, as a path that stays valid after the process has ended. */

@@ -1,16 +1,17 @@
 package org.ldfi.cluster.launch;
 
+import org.ldfi.cluster.config.CoordinatorAddress;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
-import org.ldfi.cluster.config.PidFile;
+import org.ldfi.cluster.node.DataDirectoryRecord;
+import org.ldfi.cluster.store.LogStore;
 
 /** Stops the nodes that run on this machine from a cluster directory. */
 public final class Shutdown {
@@ -19,53 +20,73 @@ public final class Shutdown {
 
     private Shutdown() {}
 
-    /** Stops the workers first, so that they can deliver their results and leave. Returns the number of nodes. */
-    public static int stopAll(ClusterDirectory directory) throws IOException, InterruptedException {
-        List<String> coordinatorNames = directory.readConfig().listCoordinatorNames();
-        return stopNodes(directory, name -> !coordinatorNames.contains(name))
-                + stopNodes(directory, coordinatorNames::contains);
+    /**
+     * The result of {@link #stopAll}.
+     *
+     * @param activeCount the number of coordinators that took part in Raft, and so had to write a snapshot
+     * @param namesWithoutSnapshot those of them that did not
+     */
+    public record Result(int nodeCount, int activeCount, List<String> namesWithoutSnapshot) {}
+
+    private record ExpectedSnapshot(String name, Path dataDirectory, long index) {}
+
+    /** Stops the workers first, so that they can deliver their results and leave. */
+    public static Result stopAll(ClusterDirectory directory) throws IOException, InterruptedException {
+        ClusterConfig config = directory.readConfig();
+        List<String> coordinatorNames = config.listCoordinatorNames();
+        int workerCount = stopNodes(directory, name -> !coordinatorNames.contains(name));
+        List<ExpectedSnapshot> snapshots = new ArrayList<>();
+        for (NodeProcess node : NodeProcess.listAll(directory)) {
+            if (coordinatorNames.contains(node.name())
+ && isActive(node, config.getCoordinator(node.name()))) {
+                Path dataDirectory = node.findDataDirectory()
+                        .orElse(new DataDirectoryRecord(directory, node.name()).findDataDirectory());
+                snapshots.add(
+                        new ExpectedSnapshot(node.name(), dataDirectory, LogStore.readCommitIndex(dataDirectory)));
+            }
+        }
+        int coordinatorCount = stopNodes(directory, coordinatorNames::contains);
+        List<String> namesWithoutSnapshot = new ArrayList<>();
+        for (ExpectedSnapshot snapshot : snapshots) {
+            if (LogStore.readSnapshotIndex(snapshot.dataDirectory()) < snapshot.index()) {
+                namesWithoutSnapshot.add(snapshot.name());
+            }
+        }
+        return new Result(workerCount + coordinatorCount, snapshots.size(), namesWithoutSnapshot);
     }
 
-    /** Sends SIGTERM to the selected nodes, then SIGKILL to those that have not exited in time. */
+    /** A coordinator listens on its Raft port only while it takes part in Raft. */
+    private static boolean isActive(NodeProcess node, CoordinatorAddress address) {
+        return !Addresses.canBind(node.findBindHost().orElse(address.host()), address.raftPort());
+    }
+
+    /**
+     * Sends SIGTERM to the selected nodes, then SIGKILL to those that have not exited in time. Returns their number.
+     *
+     * @throws IOException if one of them still runs
+     */
     public static int stopNodes(ClusterDirectory directory, Predicate<String> nameFilter)
             throws IOException, InterruptedException {
-        List<PidFile> nodes = PidFile.listAll(directory).stream()
-                .filter(node ->
-                        nameFilter.test(node.nodeName()) && findProcess(node).isPresent())
+        List<NodeProcess> nodes = NodeProcess.listAll(directory).stream()
+                .filter(node -> nameFilter.test(node.name()))
                 .toList();
-        List<ProcessHandle> processes =
-                nodes.stream().flatMap(node -> findProcess(node).stream()).toList();
-        signalAndAwait(processes, ProcessHandle::destroy);
-        signalAndAwait(processes, ProcessHandle::destroyForcibly);
+        signalAndAwait(nodes, ProcessHandle::destroy);
+        signalAndAwait(nodes, ProcessHandle::destroyForcibly);
+        for (NodeProcess node : nodes) {
+            if (node.isRunning()) {
+                throw new IOException(node.name() + " (pid " + node.process().pid() + ") still runs after SIGKILL");
+            }
+        }
         return nodes.size();
     }
 
-    private static void signalAndAwait(List<ProcessHandle> processes, Consumer<ProcessHandle> signal)
+    private static void signalAndAwait(List<NodeProcess> nodes, Consumer<ProcessHandle> signal)
             throws InterruptedException {
+        List<ProcessHandle> processes = nodes.stream().map(NodeProcess::process).toList();
         processes.forEach(signal);
         long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
         while (processes.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() < deadlineNanos) {
             Thread.sleep(POLL_INTERVAL_MS);
-        }
-    }
-
-    /** On a shared file system the pid may belong to another machine, so the command line must name the node too. */
-    private static Optional<ProcessHandle> findProcess(PidFile node) {
-        return node.findPid().stream()
-                .boxed()
-                .flatMap(pid -> ProcessHandle.of(pid).stream())
-                .filter(process -> listArguments(process).stream().anyMatch(word -> word.endsWith(node.nodeName())))
-                .findFirst();
-    }
-
-    /** {@link ProcessHandle.Info} has only the first 4,096 bytes, which a long class path fills. */
-    private static List<String> listArguments(ProcessHandle process) {
-        try {
-            Path file = Path.of("/proc", Long.toString(process.pid()), "cmdline");
-            return List.of(Files.readString(file, StandardCharsets.ISO_8859_1).split("\0"));
-        } catch (IOException e) {
-            // The process has ended.
-            return List.of();
         }
     }
 }

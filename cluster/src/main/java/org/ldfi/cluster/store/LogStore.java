@@ -39,6 +39,7 @@ public final class LogStore implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final String LOG_DIRECTORY_NAME = "log";
     private static final String SUPERSEDED_PREFIX = "superseded-";
+    private static final String COMMIT_MARK_NAME = "commit";
     private static final String RAFT_DIRECTORY_NAME = "raft";
 
     private final Path dataDirectory;
@@ -91,6 +92,21 @@ public final class LogStore implements Closeable {
             return paths.map(path -> path.getFileName().toString())
                     .anyMatch(name -> name.equals(LOG_DIRECTORY_NAME) || name.startsWith(SUPERSEDED_PREFIX));
         }
+    }
+
+    /** Returns the index of the {@link CommitMark} in {@code dataDirectory}, which need not be locked, or -1. */
+    public static long readCommitIndex(Path dataDirectory) throws IOException {
+        return CommitMark.readValue(dataDirectory.resolve(LOG_DIRECTORY_NAME).resolve(COMMIT_MARK_NAME))
+                .index();
+    }
+
+    /** Returns the index of the latest snapshot in {@code dataDirectory}, which need not be locked, or -1. */
+    public static long readSnapshotIndex(Path dataDirectory) throws IOException {
+        Path raftDirectory = dataDirectory.resolve(LOG_DIRECTORY_NAME).resolve(RAFT_DIRECTORY_NAME);
+        List<LogPosition> positions = Files.isDirectory(raftDirectory)
+                ? findRaftFiles(raftDirectory).getSnapshots().listPositions()
+                : List.of();
+        return positions.isEmpty() ? -1 : positions.get(0).getIndex();
     }
 
     public Path getDataDirectory() {
@@ -265,10 +281,14 @@ public final class LogStore implements Closeable {
     }
 
     private RaftFiles findRaftFiles() throws IOException {
-        try (Stream<Path> paths = Files.list(getRaftDirectory())) {
+        return findRaftFiles(getRaftDirectory());
+    }
+
+    private static RaftFiles findRaftFiles(Path raftDirectory) throws IOException {
+        try (Stream<Path> paths = Files.list(raftDirectory)) {
             List<Path> groups = paths.toList();
             if (groups.size() != 1) {
-                throw new DamagedLogException(getRaftDirectory() + " has " + groups.size() + " entries, expected 1");
+                throw new DamagedLogException(raftDirectory + " has " + groups.size() + " entries, expected 1");
             }
             return new RaftFiles(groups.get(0));
         }
@@ -279,7 +299,7 @@ public final class LogStore implements Closeable {
     }
 
     private Path getCommitMarkFile() {
-        return logDirectory.resolve("commit");
+        return logDirectory.resolve(COMMIT_MARK_NAME);
     }
 
     @Override
