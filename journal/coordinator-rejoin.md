@@ -63,7 +63,7 @@ Starting the dead coordinator with an empty disk ends the wait, and five coordin
 | After a write error the log stays failed, but heartbeats continue. | Closes Ratis and rejoins within the same process. |
 | Its channels have no keepalive. | Replaces a silent connection when the peer answers on the other port. The first version replaced it whenever a peer returned, which also cut a leader's working connections. |
 | An append is checked under the server's lock and written outside it. After a long pause, the buffered stream of one leader and the new stream of another arrive together. The fault tests found a follower that never appended again: `NavigableIndices` had started two appends at once, and chained every later one to the failure. The same class acknowledges a request without writing it if a pending one starts at the same index, and a vote can come between the check and the write. | Turns composed appends off, and handles all incoming Raft requests on one thread. |
-| A repeated append is acknowledged at once if the entries are in memory, possibly before their sync. | Nothing: the leader commits only what it has synced itself, and a follower that loses the entry is an old disk. |
+| A repeated append is acknowledged at once if the entries are in memory, possibly before their sync. | Delays the reply until the sync (`AppendBarrier`). |
 | A received snapshot is not synced. | Syncs it in `pause()`, which runs just before the rename. |
 | The log appender reads a follower's next index twice, and a reply in between fails an assertion. That happened once in ten failovers. The replacement appender is not counted for commits, so the cluster looks healthy and cannot lose the other follower. | Skips that one request (`RatisRpcType`). The race has no test, since it cannot be triggered from outside. |
 | A purge while a request is being built raises `RaftLogIOException`. Catching it was not enough: the entries read so far stay in a private buffer, and the next request fails an assertion. | Skips the request and clears the buffer by reflection (`RatisRpcTypeTest`). |

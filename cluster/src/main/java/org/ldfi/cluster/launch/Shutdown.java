@@ -1,6 +1,5 @@
 package org.ldfi.cluster.launch;
 
-import org.ldfi.cluster.config.CoordinatorAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.CoordinatorAddress;
 import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.store.LogStore;
 
@@ -37,8 +37,7 @@ public final class Shutdown {
         int workerCount = stopNodes(directory, name -> !coordinatorNames.contains(name));
         List<ExpectedSnapshot> snapshots = new ArrayList<>();
         for (NodeProcess node : NodeProcess.listAll(directory)) {
-            if (coordinatorNames.contains(node.name())
- && isActive(node, config.getCoordinator(node.name()))) {
+            if (coordinatorNames.contains(node.name()) && isActive(node, config.getCoordinator(node.name()))) {
                 Path dataDirectory = node.findDataDirectory()
                         .orElse(new DataDirectoryRecord(directory, node.name()).findDataDirectory());
                 snapshots.add(

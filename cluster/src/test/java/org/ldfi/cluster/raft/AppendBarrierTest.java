@@ -42,6 +42,8 @@ class AppendBarrierTest {
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, TimeDuration.ONE_DAY);
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, TimeDuration.ONE_DAY.multiply(2));
+        // As in RatisSettings.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         GrpcConfigKeys.Server.setHost(properties, "127.0.0.1");
         RaftPeer follower = RaftPeer.newBuilder()
                 .setId("follower")
