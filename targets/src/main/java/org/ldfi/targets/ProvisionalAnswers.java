@@ -8,13 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.TargetException;
 
 /**
- * The answers of a target that does not wait for each run's late work. The caller waits once, for all of them, and must
- * draw no conclusion before that.
+ * The answers of a target that a later discovery can invalidate, such as that of a call's name. The caller must draw no conclusion
+ * before they are confirmed.
  */
 public interface ProvisionalAnswers {
     /**
-     * Begins a search that keeps its state in {@code directory}. If {@code isResumed}, takes over the unconfirmed experiments that
-     * an earlier process left there, and returns why that state is invalid; otherwise returns null.
+     * Begins a search that keeps its state in {@code directory}. If {@code isResumed}, returns why that state is invalid; otherwise returns null.
      */
     @Nullable
     String beginSearch(Path directory, boolean isResumed);
@@ -37,6 +36,9 @@ public interface ProvisionalAnswers {
 
     /** Returns what the verdict must say about all runs so far, such as the failures that further runs refuted. */
     List<String> listNotices();
+
+    /** Makes the target answer without the window for late work. No verdict may follow. */
+    default void skipLateWork() {}
 
     /** Makes all work in progress, and all further work, fail soon. It does not wait. */
     void abortWork();

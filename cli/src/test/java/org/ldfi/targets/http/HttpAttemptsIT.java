@@ -28,7 +28,6 @@ class HttpAttemptsIT extends HttpTargetTestBase {
             drop-request:a.post.x@1/b.post.y@1               | timeout     | 0
             drop-response:a.post.x@1/b.post.y@1              | timeout     | 1
             error:a.post.x@1/b.post.y@1                      | 503         | 0
-            drop-request:b.post.y@1                          | 200         | 1
             """)
     void callerAndEvidenceSeeTheSameFault(String faults, String expectedResult, int expectedCallCount)
             throws Exception {
@@ -49,6 +48,19 @@ class HttpAttemptsIT extends HttpTargetTestBase {
         assertThat(seenResult).hasValue(expectedResult);
         assertThat(callCount).hasValue(expectedCallCount);
         assertThat(judgeEvidence(evidence, faults.split(" "))).isEqualTo(Outcome.PASS);
+    }
+
+    @Test
+    void aFaultAtAnotherPathMeetsNoCallAndIsNoPass() throws Exception {
+        services.addService("entry", "", call -> services.forwardCall(call, "a/x"));
+        services.addService("a", "", call -> services.forwardCall(call, "b/y"));
+        services.addService("b", "", call -> 200);
+
+        Evidence evidence = runExperiment(services.createFactory("path: /", "repeats: 1"), "drop-request:b.post.y@1");
+
+        assertThat(listAttempts(evidence)).containsExactly("a.post.x@1=200", "b.post.y@1=200");
+        assertThat(judgeEvidence(evidence, "drop-request:b.post.y@1")).isEqualTo(Outcome.MISSING_EVIDENCE);
+        assertThat(evidence.notes().flakiness()).contains("drop-request:b.post.y@1 did not fire");
     }
 
     @Test
@@ -139,7 +151,8 @@ class HttpAttemptsIT extends HttpTargetTestBase {
                                 services.forwardCall(outside, "entry/outside")));
         services.addService("a", ", ignore: [/metrics]", call -> 200);
         Evidence evidence = runExperiment(services.createFactory("path: /", ""), "error:a.post.x@1");
-        assertThat(judgeEvidence(evidence, "error:a.post.x@1")).isEqualTo(Outcome.PASS);
+        assertThat(evidence.passed()).isTrue();
+        assertThat(evidence.notes().flakiness()).contains("did not fire");
         assertThat(listAttempts(evidence)).isEmpty();
     }
 

@@ -9,7 +9,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,7 +21,6 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
-import org.ldfi.targets.http.FakeServices.Call;
 
 /** Which runs count, which are repeated, and when an answer is withheld or invalidated. */
 class HttpRepeatsIT extends HttpTargetTestBase {
@@ -132,32 +134,35 @@ class HttpRepeatsIT extends HttpTargetTestBase {
     }
 
     @Test
-    void aLateCallInvalidatesProvisionalAnswersAlsoAfterAnInterruption() throws Exception {
-        AtomicReference<Call> failedCall = new AtomicReference<>();
+    void aPassIsGivenOnlyWithItsLateCallAlsoIfTheCallerPollsForInvalidations() throws Exception {
         services.addService("entry", "", call -> {
             if (services.forwardCall(call, "a/x") != 200) {
-                failedCall.set(call);
+                FutureTask<Integer> lateCall = new FutureTask<>(() -> services.forwardCall(call, "a/late"));
+                CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, services.executor)
+                        .execute(lateCall);
             }
             return 200;
         });
         services.addService("a", "", call -> 200);
+        TargetFactory factory = services.createFactory("path: /", "late_window_ms: 5000\nrepeats: 1");
+        factory.deferLateWork();
+
+        assertThat(listAttempts(runExperiment(factory, "error:a.post.x@1")))
+                .containsExactly("a.post.late@1=200", "a.post.x@1=503");
+    }
+
+    @Test
+    void theUnwatchedPassesOfAnEarlierReleaseAreNotResumed() throws Exception {
+        services.addService("entry", "", call -> 200);
         Path state = Files.createDirectory(directory.resolve("state"));
-        try (TargetFactory interrupted =
-                services.createFactory("path: /", "late_window_ms: 600000\nbuild_id: echo 1")) {
-            interrupted.deferLateWork().orElseThrow().beginSearch(state, false);
-            assertThat(runExperiment(interrupted, "error:a.post.x@1").passed()).isTrue();
-        }
-        failedCall.set(null);
-        ProvisionalAnswers answers = services.createFactory("path: /", "late_window_ms: 600000\nbuild_id: echo 1")
+        Files.createFile(state.resolve("unconfirmed.jsonl"));
+        ProvisionalAnswers answers = services.createFactory("path: /", "build_id: echo 1")
                 .deferLateWork()
                 .orElseThrow();
-        assertThat(answers.beginSearch(state, true)).isNull();
 
-        String invalidation = answers.awaitConfirmation(remaining ->
-                services.executor.submit(() -> services.sendCall(failedCall.get(), "a/late", "", LONG_TIMEOUT)));
+        answers.beginSearch(state, true);
 
-        assertThat(invalidation).contains("a.post.late", "error:a.post.x@1");
-        assertThat(answers.pollInvalidation()).isNull();
+        assertThat(answers.pollInvalidation()).contains("without awaiting their late work");
     }
 
     @Test

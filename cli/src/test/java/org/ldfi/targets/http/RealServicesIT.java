@@ -111,7 +111,7 @@ class RealServicesIT extends CampaignTestBase {
         try (TestBed bed =
                 new TestBed(ServicesReader.parse(Files.readString(file), "services.yaml", file.getParent()))) {
             HttpTarget target = new HttpTarget(bed);
-            target.deferLateWork();
+            target.enablePolling();
             target.run(BaselineRecorder.removeFaults(experiment));
             bed.withLease(
                     CopyPool.LeaseKind.EXCLUSIVE, first -> bed.withLease(CopyPool.LeaseKind.WATCH, second -> true));
@@ -237,7 +237,7 @@ class RealServicesIT extends CampaignTestBase {
     void onlyTheServiceThatMayHoldStateIsRestartedAndItsFindingReplays() throws IOException {
         String services = formatService("front", "stale_value", 1)
                 + formatService("store", "leaf", 1)
-                + formatService("spare", "leaf", 1);
+                + formatService("spare", "leaf", 1).replace("replicas:", "stateless: true, replicas:");
 
         CommandResult run = runCampaign("out", services + "copies: 1", "--fault-kinds=error");
 

@@ -51,9 +51,12 @@ class ServiceVerdictsIT extends CampaignTestBase {
                         "out",
                         formatService("front", "lost_lock", 1) + formatService("store", "leaf", 1),
                         "--fault-kinds=error")
-                .assertExitCode(ExitCode.INCOMPLETE);
-        assertThat(readResult("out").notices())
-                .anyMatch(notice -> notice.contains("requests without faults keep failing"));
+                .assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(readResult("out").findings())
+                .map(finding -> finding.faults() + ": " + finding.reason())
+                .containsExactly(
+                        "error:store.get.item@1: a later request without faults fails: the response has status 500");
     }
 
     @ParameterizedTest

@@ -334,7 +334,7 @@ class Handler(BaseHTTPRequestHandler):
     disable_nagle_algorithm = True
 
     def do_GET(self) -> None:
-        role: Callable[[Request], int] = globals()["serve_" + sys.argv[1]]
+        role: Callable[[Request], int] = getattr(sys.modules["__main__"], "serve_" + sys.argv[1])
         context = {name: self.headers[name] for name in ("traceparent", "x-b3-traceid") if name in self.headers}
         try:
             status = role(Request(urlsplit(self.path).query.removeprefix("id="), context))
@@ -348,6 +348,9 @@ class Handler(BaseHTTPRequestHandler):
 
 with open(os.environ["START_LOG"], "a") as start_log:
     start_log.write(os.environ["LDFI_INSTANCE"] + "\n")
+if sys.argv[1] == "rare_failure":
+    # A file that is written at the start is no part of the build.
+    Path(os.environ["COUNT_FILE"]).touch()
 if "--background" in sys.argv:
     threading.Thread(target=send_background_commands, daemon=True).start()
 if sys.argv[1] == "shared_file":
@@ -355,4 +358,6 @@ if sys.argv[1] == "shared_file":
 if sys.argv[1] == "shared_cache":
     shared_file = open(os.environ["COUNT_FILE"], "a+" if "--read-write" in sys.argv else "a")
     fcntl.flock(shared_file, fcntl.LOCK_SH)
-ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler).serve_forever()
+server = ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler)
+if __name__ == "__main__":
+    server.serve_forever()

@@ -1,14 +1,11 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +19,15 @@ import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.RunExecutor.RunMode;
 
-/** Records the {@link Baseline} of a seed and request, once for each version of the knowledge. */
-record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment) {
+/** Records the {@link Baseline} of a seed and request, once for each version of the knowledge and of its settle time. */
+record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
     private static final int MAX_START_COUNT = 3;
     /** For a failure that follows several passes. A rare one is likely to come in some run of a long sequence. */
     private static final int MAX_TRANSIENT_START_COUNT = 8;
 
-    /** How long the late calls of a run without faults are awaited if its check fails. */
-    private static final Duration LATE_WORK_TIMEOUT = Duration.ofSeconds(5);
-
-    /** The first request, and enough later ones to show which parts of their messages vary. */
+    /** The first request, and enough later ones to show which parts of their calls' names vary. */
     private static final int RUN_COUNT = 4;
 
     /** How often random routing may pass for fixed routing. Every answer relies on that, so it is below the rates of one answer. */
@@ -41,48 +36,54 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
     private static final int REPLICATED_RUN_COUNT = 16;
 
     private static final int MAX_RUN_COUNT = 64;
-    private static final Pattern DIGITS = Pattern.compile("[0-9]+");
 
     /**
      * Returns the baseline for the seed and request of {@code experiment}.
      *
      * @throws InputException if requests without faults keep failing
      */
-    static Baseline getBaseline(TestBed bed, Knowledge knowledge, Experiment experiment)
+    static Baseline getBaseline(TestBed bed, Experiment experiment)
             throws TargetException, IOException, InterruptedException {
         Experiment faultFree = removeFaults(experiment);
-        Knowledge.BaselineSlot slot = knowledge.getBaselineSlot(faultFree);
+        Trial trial = Trial.beginTrial(bed, faultFree);
+        Knowledge.BaselineSlot slot = trial.knowledge().getBaselineSlot(faultFree);
         synchronized (slot) {
-            if (slot.baseline == null) {
-                bed.checkVersion(knowledge);
-                slot.baseline = bed.withLease(
+            trial.checkCurrent();
+            Baseline baseline = slot.baseline;
+            if (baseline == null || slot.settleVersion != trial.settleVersion()) {
+                baseline = bed.withLease(
                         bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
-                        new BaselineRecorder(bed, knowledge, faultFree)::recordBaseline);
+                        new BaselineRecorder(bed, trial, faultFree)::recordBaseline);
+                slot.baseline = baseline;
+                slot.settleVersion = trial.settleVersion();
+                trial.knowledge().removeReach(faultFree);
             }
-            return slot.baseline;
+            return baseline;
         }
     }
 
     /**
-     * If {@code experiment} has no faults and would be answered from a recorded baseline, sends its request again. That
+     * If the experiment of {@code trial} has no faults and would be answered from a recorded baseline, sends its request again. That
      * makes a control run show whether the system works now.
      *
      * @throws InputException if the request keeps failing
      */
-    static void verifyBaseline(TestBed bed, Experiment experiment)
-            throws TargetException, IOException, InterruptedException {
-        Knowledge knowledge = bed.getKnowledge();
-        if (experiment.faults().size() == 0 && knowledge.getBaselineSlot(experiment).baseline != null) {
+    static void verifyBaseline(Trial trial) throws TargetException, IOException, InterruptedException {
+        TestBed bed = trial.bed();
+        Experiment experiment = trial.experiment();
+        if (experiment.faults().size() == 0 && trial.knowledge().getBaselineSlot(experiment).baseline != null) {
             bed.withLease(
-                    bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
-                    new BaselineRecorder(bed, knowledge, experiment)::repeatRequest);
+                    bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.CONTROL,
+                    new BaselineRecorder(bed, trial, experiment)::repeatRequest);
         }
     }
 
     private Observation repeatRequest(Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         for (int startCount = 0; ; startCount++) {
-            Observation run = bed.executeRun(lease, experiment);
+            bed.warmUp(trial, lease);
+            Observation run =
+                    bed.executeRun(trial, lease, FaultSet.EMPTY, startCount == 0 ? RunMode.PROBING : RunMode.JUDGED);
             if (run.failure() == null) {
                 return run;
             }
@@ -93,7 +94,6 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                 throw createError(lease.copy(), run.failure(), 1, run.slowPath());
             }
             lease.copy().restartSystem();
-            bed.warmUp(lease, experiment);
         }
     }
 
@@ -111,24 +111,25 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
             if (!copy.isHealthy() && !lease.isExclusive()) {
                 throw new DisturbedRunException();
             }
-            Set<String> restarted = isStateless && copy.isHealthy() ? Set.of() : copy.restartSystem();
+            if (!isStateless || !copy.isHealthy()) {
+                copy.restartSystem();
+            }
             if (copy.getRegistry().hasUntracedMessages()) {
                 bed.backgroundCommands.watchFirstCopy(copy);
             }
-            bed.warmUp(lease, experiment);
+            bed.warmUp(trial, lease);
             List<Observation> runs = recordRuns(lease);
             Observation last = runs.get(runs.size() - 1);
             Failure failure = last.failure();
             if (failure != null) {
-                // The check may have run before the request's late work, and the rejection of a late call may fail a
-                // run.
-                if (startCount == 1 && !last.isFinalFailure()) {
-                    bed.awaitTime(
-                            Collections.min(
-                                    List.of(LATE_WORK_TIMEOUT, bed.file.timing().lateWindow())),
-                            knowledge);
+                if (runs.size() > 1
+                        && bed.file.hasUnkeyedCheck()
+                        && !failure.isFinal()
+                        && !failure.isUntraced()
+                        && !last.hasDelaySymptom()
+                        && bed.executor.checks.markCumulative(experiment)) {
+                    continue;
                 }
-                bed.checkVersion(knowledge);
                 Sample sample = classifier.classifyRun(0, last, true);
                 bed.failures.addSample(experiment, sample);
                 failureCount += sample.isCounted() ? 1 : 0;
@@ -142,12 +143,6 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                     && (startCount >= MAX_START_COUNT || runs.stream().allMatch(run -> run.slowPath() == null))) {
                 Baseline baseline = Baseline.of(isStateless ? removeStrayRetries(runs) : runs);
                 checkFirstRun(baseline);
-                List<Observation> typical = bed.file.isStateless() ? removeAtypicalRuns(runs) : runs;
-                typical.forEach(run -> bed.masks.learnMasks(typical.get(0), run));
-                addBehaviours(runs, restarted);
-                if (baseline.isUniform(true)) {
-                    last.streamCalls().forEach(call -> knowledge.fixedRoutes.add(formatRoute(call)));
-                }
                 runs.forEach(bed.names::publishNames);
                 runs.forEach(run -> bed.failures.addSample(experiment, new Sample(0, run, null)));
                 bed.pool.allowCopies(copy);
@@ -178,19 +173,6 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                 .orElse(runs);
     }
 
-    /**
-     * If most runs have equal responses apart from digits, returns only those. A timeout that no proxy notices can change a response, and
-     * its changed words must not be masked.
-     */
-    private static List<Observation> removeAtypicalRuns(List<Observation> runs) {
-        return findMajority(
-                runs,
-                run -> run.streamCalls()
-                        .map(call -> call.path() + " "
-                                + DIGITS.matcher(call.response()).replaceAll(""))
-                        .collect(Collectors.toSet()));
-    }
-
     /** Returns the runs up to the first that fails. */
     private List<Observation> recordRuns(Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
@@ -198,7 +180,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         Set<String> strayPaths = new HashSet<>();
         boolean isUniform = true;
         while (runs.size() < countRequiredRuns(runs, isUniform)) {
-            Observation run = bed.executeRun(lease, experiment);
+            Observation run = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
             // The order of equal runs says nothing, so one with a new stray timeout is replaced, unless it must be the
             // first.
             if (run.failure() == null
@@ -216,7 +198,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
             if (runs.size() > 1) {
                 bed.names.learnMasks(runs.get(runs.size() - 2), run);
                 bed.names.separateRacingCalls(run.entry(), run.hasStall());
-                bed.checkVersion(knowledge);
+                trial.checkCurrent();
             }
             // Without state, the order of the runs matters only if their replicas change.
             isUniform &= bed.file.isStateless()
@@ -230,7 +212,6 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
     private int countRequiredRuns(List<Observation> runs, boolean isUniform) {
         int[] replicaCounts = runs.stream()
                 .flatMap(Observation::streamCalls)
-                .filter(call -> !knowledge.fixedRoutes.contains(formatRoute(call)))
                 .mapToInt(call ->
                         bed.file.getService(call.getService()).instances().size())
                 .filter(count -> count > 1)
@@ -253,12 +234,6 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
                 Math.max(REPLICATED_RUN_COUNT, Math.max(3 * replicaCounts[replicaCounts.length - 1], period + 1)));
     }
 
-    /** Names the code that chooses the replica of {@code call}: its caller's handler, and the call. */
-    private static String formatRoute(Call call) {
-        String parentPath = call.getParentPath();
-        return parentPath.substring(parentPath.lastIndexOf('/') + 1) + "/" + call.callName();
-    }
-
     /** A first request that differs from all later ones can be searched only if its service can be restarted. */
     private void checkFirstRun(Baseline baseline) {
         Observation first = baseline.getFirstRun();
@@ -272,12 +247,6 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
         }
     }
 
-    private void addBehaviours(List<Observation> runs, Set<String> restarted) {
-        for (int index = 0; index < runs.size(); index++) {
-            knowledge.addBehaviours(index == 0, bed.behaviours.digestBehaviours(runs.get(index)), restarted);
-        }
-    }
-
     private InputException createError(SystemCopy copy, Failure failure, int runNumber, @Nullable String slowPath)
             throws IOException {
         String remedy = failure.remedy();
@@ -288,7 +257,7 @@ record BaselineRecorder(TestBed bed, Knowledge knowledge, Experiment experiment)
             remedy += "; if a request may not be repeated, put ${run_id} in it or add a 'reset' command";
         }
         if (Results.CHECK_FAILED.equals(failure.result()) && !failure.isFinal()) {
-            remedy += "; if the check needs work that follows the response, raise settle_ms";
+            remedy += "; if the check needs work that follows the response, raise late_window_ms or settle_ms";
         }
         String attributes = experiment.request().attributes().isEmpty()
                 ? ""

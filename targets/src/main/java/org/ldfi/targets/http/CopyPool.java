@@ -50,6 +50,8 @@ final class CopyPool implements AutoCloseable {
         /** A run that others may overlap. */
         SHARED,
         EXCLUSIVE,
+        /** An exclusive lease that goes before all others. Failures are reported only after such a run. */
+        CONTROL,
         /** An exclusive lease for which a further copy starts, if none is free. Its holder mostly waits. */
         WATCH
     }
@@ -141,7 +143,7 @@ final class CopyPool implements AutoCloseable {
             copyLimit = Math.min(file.copyCount(), affordableCount);
         } else if (outsideResources.isEmpty()
                 && directoryAtStart != null
-                && directoryAtStart.equals(DirectoryState.read(file.directory()))) {
+                && directoryAtStart.equals(DirectoryState.read(file.directory()).removeLogs())) {
             copyLimit = Math.min(MAX_COPY_COUNT, affordableCount);
         }
         notifyAll();
@@ -165,9 +167,14 @@ final class CopyPool implements AutoCloseable {
         return Math.min(countCopies(file), copyLimit);
     }
 
-    /** Returns whether {@code count} copies can run experiments and leave one more. */
-    boolean hasSpareCopies(int count) {
-        return countUsableCopies() > count;
+    /** Returns how many of the usable copies have no lease, or are not started yet. */
+    synchronized int countAvailableCopies() {
+        return (int) Math.max(
+                0,
+                countUsableCopies()
+                        - usedSlotsByCopy.values().stream()
+                                .filter(usedCount -> usedCount > 0)
+                                .count());
     }
 
     /** Returns whether experiments have run side by side although the file does not say that this is safe. */
@@ -190,12 +197,6 @@ final class CopyPool implements AutoCloseable {
         return List.copyOf(usedSlotsByCopy.keySet());
     }
 
-    synchronized List<SystemCopy> listIdleCopies() {
-        return listCopies().stream()
-                .filter(copy -> usedSlotsByCopy.getOrDefault(copy, 0) == 0)
-                .toList();
-    }
-
     synchronized void checkOpen() throws TargetException {
         if (isClosed) {
             throw TargetException.ofInfrastructure("the services have been stopped");
@@ -204,7 +205,11 @@ final class CopyPool implements AutoCloseable {
 
     /** Requests are served in order, so that shared leases do not starve an exclusive one; but see {@link #findSharedCopy}. */
     private synchronized Lease reserveSlots(LeaseKind kind) throws TargetException, IOException, InterruptedException {
-        waitingThreads.add(Thread.currentThread());
+        if (kind == LeaseKind.CONTROL) {
+            waitingThreads.addFirst(Thread.currentThread());
+        } else {
+            waitingThreads.addLast(Thread.currentThread());
+        }
         try {
             while (true) {
                 checkOpen();
@@ -274,7 +279,7 @@ final class CopyPool implements AutoCloseable {
             return best;
         }
         if (usedSlotsByCopy.isEmpty() && (canRunCopies(file) || hasWatchOnlyCopies())) {
-            directoryAtStart = DirectoryState.read(file.directory());
+            directoryAtStart = DirectoryState.read(file.directory()).removeLogs();
         }
         return new SystemCopy(
                 file,

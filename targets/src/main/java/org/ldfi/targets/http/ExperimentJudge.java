@@ -5,17 +5,18 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
@@ -24,6 +25,7 @@ import org.ldfi.targets.http.Knowledge.Reach;
 import org.ldfi.targets.http.RepeatPolicy.Decision;
 import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunClassifier.VoidCause;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /** Turns runs of real services into one answer, with the evidence and the injection points of its runs. Thread-safe. */
@@ -32,67 +34,81 @@ final class ExperimentJudge {
     private static final int MAX_OUTDATED_COUNT = 50;
 
     private final TestBed bed;
-    private final BiConsumer<Experiment, Boolean> onUnconfirmed;
+    private final LateWorkWatch lateWork;
 
-    /**
-     * An answer.
-     *
-     * @param isFinal whether neither late work nor further repeats can change it
-     */
-    record Answer(Evidence evidence, boolean isFinal) {}
+    /** The fewest runs that a passing set with faults has had. */
+    private final AtomicInteger minPassCount = new AtomicInteger(Integer.MAX_VALUE);
 
     private interface Judging {
-        Answer judge(Knowledge knowledge) throws TargetException, IOException, InterruptedException;
+        Evidence judge(Trial trial) throws TargetException, IOException, InterruptedException;
     }
 
     /**
-     * {@code onUnconfirmed} receives each experiment whose answer awaits repeats, or is the first to rely on the absence of some
-     * late work; and whether that answer is a pass.
+     * The runs of one experiment, without their late work.
+     *
+     * @param unfiredFaults the faults of a pass that have met no call
      */
-    ExperimentJudge(TestBed bed, BiConsumer<Experiment, Boolean> onUnconfirmed) {
+    private record Runs(Decision decision, List<Sample> samples, List<Fault> unfiredFaults) {}
+
+    ExperimentJudge(TestBed bed) {
         this.bed = bed;
-        this.onUnconfirmed = onUnconfirmed;
+        this.lateWork = new LateWorkWatch(bed);
     }
 
-    /** Repeats {@code experiment} in every phase until the {@link RepeatPolicy} decides. */
-    Answer judgeExperiment(Experiment experiment) throws TargetException, IOException, InterruptedException {
-        return judgeWithCurrentKnowledge(knowledge -> judgeExperiment(experiment, knowledge, true));
+    /**
+     * Returns the answer to {@code experiment}. It is a pass only if its faults have fired on a new system, the {@link RepeatPolicy}
+     * accepts its runs, and nothing fails in the window for late work. Without {@code isWatched}, that window is left out.
+     */
+    Evidence judgeExperiment(Experiment experiment, boolean isWatched)
+            throws TargetException, IOException, InterruptedException {
+        return repeatTrials(experiment, trial -> {
+            BaselineRecorder.verifyBaseline(trial);
+            return judgeTrial(trial, isWatched);
+        });
     }
 
     /** Returns the evidence of one run, on which no verdict relies. Without state, the baseline of any request will do. */
     Evidence exploreExperiment(Experiment experiment) throws TargetException, IOException, InterruptedException {
-        return judgeWithCurrentKnowledge(knowledge -> {
-                    Experiment faultFree = BaselineRecorder.removeFaults(experiment);
-                    Experiment reference =
-                            bed.file.isStateless() ? knowledge.chooseRecordedExperiment(faultFree) : faultFree;
-                    Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, reference);
-                    Observation run = bed.withLease(
-                            bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
-                            lease -> new PhaseRunner(bed, knowledge, baseline, experiment, lease).runOnce());
-                    Reach reach = getBaselineReach(reference, knowledge, baseline);
-                    List<CallSite> refusedCalls = experiment.faults().faults().stream()
-                            .filter(fault -> run.failure() != null && isRefusal(fault))
-                            .flatMap(fault -> streamRefusedCalls(fault, reach))
-                            .toList();
-                    return new Answer(
-                            buildEvidence(experiment, knowledge, baseline, run, refusedCalls, RunNotes.NONE), true);
-                })
-                .evidence();
+        return repeatTrials(experiment, trial -> {
+            Knowledge knowledge = trial.knowledge();
+            Experiment faultFree = BaselineRecorder.removeFaults(experiment);
+            Experiment reference = bed.file.isStateless() ? knowledge.chooseRecordedExperiment(faultFree) : faultFree;
+            Baseline baseline = BaselineRecorder.getBaseline(bed, reference);
+            Observation run = bed.withLease(
+                    bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
+                    lease -> PhaseRunner.runOnce(trial, baseline, lease));
+            Reach reach = getBaselineReach(reference, knowledge, baseline);
+            List<CallSite> refusedCalls = experiment.faults().faults().stream()
+                    .filter(fault -> run.failure() != null && isRefusal(fault))
+                    .flatMap(fault -> streamRefusedCalls(fault, reach))
+                    .toList();
+            return buildEvidence(experiment, knowledge, baseline, run, refusedCalls, RunNotes.NONE);
+        });
     }
 
-    private Answer judgeWithCurrentKnowledge(Judging judging)
+    /** States the failure rate that the passes could have missed; nothing if no set with faults has passed. */
+    Optional<String> describeMissedRate() {
+        int count = Math.min(minPassCount.get(), Math.max(bed.file.repeatCount(), RepeatPolicy.DETECTION_PASS_COUNT));
+        return minPassCount.get() == Integer.MAX_VALUE
+                ? Optional.empty()
+                : Optional.of(String.format(
+                        Locale.ROOT,
+                        "rare failures: each passing set ran at least %s. A failure in under %.0f%% of its runs may have been missed (95%% confidence)",
+                        count == 1 ? "once" : count + " times",
+                        100 * RepeatPolicy.computeMissedRate(count)));
+    }
+
+    private Evidence repeatTrials(Experiment experiment, Judging judging)
             throws TargetException, IOException, InterruptedException {
         for (int count = 0; count < MAX_OUTDATED_COUNT; count++) {
-            Knowledge knowledge = bed.getKnowledge();
+            Trial trial = Trial.beginTrial(bed, experiment);
             try {
-                return judging.judge(knowledge);
+                return judging.judge(trial);
             } catch (OutdatedRunException e) {
                 bed.pool.checkOpen();
             } catch (HiddenStateException e) {
-                if (!bed.reduceToOneCopy() && bed.getKnowledge().version == knowledge.version) {
-                    return new Answer(
-                            new Evidence(null, null, null, false, false, List.of(), e.getMessage(), RunNotes.NONE),
-                            true);
+                if (!bed.reduceToOneCopy() && trial.isCurrent()) {
+                    return new Evidence(null, null, null, false, false, List.of(), e.getMessage(), RunNotes.NONE);
                 }
             }
         }
@@ -100,86 +116,196 @@ final class ExperimentJudge {
                 + ": the names of calls keep changing; add 'routes' for the paths with generated parts");
     }
 
-    /** With {@code showsRefusals}, a failure's evidence has the refused attempts, which may take runs of its subsets. */
-    private Answer judgeExperiment(Experiment experiment, Knowledge knowledge, boolean showsRefusals)
+    private Evidence judgeTrial(Trial trial, boolean isWatched)
             throws TargetException, IOException, InterruptedException {
-        Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, experiment);
-        getBaselineReach(experiment, knowledge, baseline);
-        List<RunNotes.Remark> remarks = new ArrayList<>();
-        List<Sample> samples;
-        Decision decision;
+        Experiment experiment = trial.experiment();
+        Knowledge knowledge = trial.knowledge();
+        Baseline baseline = BaselineRecorder.getBaseline(bed, experiment);
         if (experiment.faults().size() == 0) {
-            samples = IntStream.range(0, baseline.runs().size())
-                    .mapToObj(index ->
-                            new Sample(Math.min(index, 1), baseline.runs().get(index), null))
-                    .toList();
-            decision = new Decision(samples.get(0), null);
-            remarks.addAll(Remarks.listRemarks(bed.file, baseline, bed.pool.getOutsideResources()));
-        } else {
-            Tally tally = runExperiment(experiment, knowledge, baseline);
-            samples = tally.listSamples();
-            decision = Objects.requireNonNull(tally.getDecision());
-            if (decision.flakiness() == null
-                    && decision.sample().phase() > 0
-                    && samples.stream()
-                            .anyMatch(sample -> sample.phase() == 0
-                                    && !sample.hasFailed()
-                                    && decision.sample().hasFailed())) {
-                remarks.add(
-                        Remarks.createRemark("some fault sets fail a later request, but not the first after a start"));
-            }
+            return judgeBaseline(trial, baseline, isWatched);
         }
-        Observation run = decision.sample().run();
-        Set<Fault> otherPoints = new TreeSet<>();
-        List<CallSite> refusedCalls = List.of();
+        getBaselineReach(experiment, knowledge, baseline);
+        Runs runs = runExperiment(trial, baseline);
+        List<Observation> observations =
+                runs.samples().stream().map(Sample::run).toList();
+        Decision decision = runs.decision();
         if (decision.isPass()) {
-            Reach reach =
-                    collectReach(experiment, samples.stream().map(Sample::run).toList(), baseline, knowledge.routing);
-            knowledge.addReach(experiment, reach);
-            otherPoints.addAll(reach.points());
-            otherPoints.removeAll(EvidenceBuilder.collectPoints(experiment, run));
-        } else if (showsRefusals) {
-            refusedCalls = findRefusedCalls(experiment, knowledge);
+            knowledge.addReach(experiment, collectReach(experiment, observations, baseline, knowledge.routing));
         }
-        remarks.addAll(Remarks.listCommandRemarks(bed));
-        // A check that races with late work varies too, and fails every time once that work is awaited.
-        boolean isFinal = run.isFinalFailure()
-                || (decision.flakiness() != null && bed.file.expectation().command() == null);
-        publishAnswer(experiment, knowledge, decision, samples, isFinal);
-        RunNotes notes = new RunNotes(remarks, List.copyOf(otherPoints), describeFlakiness(experiment, decision));
-        return new Answer(buildEvidence(experiment, knowledge, baseline, run, refusedCalls, notes), isFinal);
+        if (!isWatched) {
+            return buildEvidence(
+                    experiment, knowledge, baseline, decision.sample().run(), List.of(), RunNotes.NONE);
+        }
+        decision = confirmDecision(trial, baseline, runs);
+        List<CallSite> refusedCalls = decision.isPass() ? List.of() : findRefusedCalls(trial);
+        observations.forEach(bed.names::publishNames);
+        trial.checkCurrent();
+        bed.failures.addAnswer(experiment, decision.isPass());
+        List<RunNotes.Remark> remarks = new ArrayList<>(Remarks.listCommandRemarks(bed));
+        Sample sample = decision.sample();
+        List<Fault> otherPoints = List.of();
+        if (decision.isPass()) {
+            bed.settleTimes.addPass(experiment, Set.of());
+            minPassCount.accumulateAndGet(observations.size(), Math::min);
+            otherPoints = listOtherPoints(trial, baseline, observations, sample.run());
+        } else if (decision.flakiness() == null
+                && sample.phase() > 0
+                && runs.samples().stream().anyMatch(other -> other.phase() == 0 && !other.hasFailed())) {
+            remarks.add(Remarks.createRemark("some fault sets fail a later request, but not the first after a start"));
+        }
+        RunNotes notes = new RunNotes(remarks, otherPoints, describeFlakiness(experiment, decision));
+        return buildEvidence(experiment, knowledge, baseline, sample.run(), refusedCalls, notes);
     }
 
-    /** Returns a tally that has a decision. */
-    private Tally runExperiment(Experiment experiment, Knowledge knowledge, Baseline baseline)
+    private Evidence judgeBaseline(Trial trial, Baseline baseline, boolean isWatched)
             throws TargetException, IOException, InterruptedException {
+        if (isWatched) {
+            lateWork.watchBaseline(trial, baseline);
+        }
+        baseline.runs().forEach(bed.names::publishNames);
+        trial.checkCurrent();
+        bed.failures.addAnswer(trial.experiment(), true);
+        List<RunNotes.Remark> remarks =
+                new ArrayList<>(Remarks.listRemarks(bed.file, baseline, bed.pool.getOutsideResources()));
+        remarks.addAll(Remarks.listCommandRemarks(bed));
+        Observation run = baseline.getFirstRun();
+        RunNotes notes = new RunNotes(remarks, listOtherPoints(trial, baseline, baseline.runs(), run), null);
+        return buildEvidence(trial.experiment(), trial.knowledge(), baseline, run, List.of(), notes);
+    }
+
+    /** Returns the points that {@code runs} reached and {@code shownRun} did not. The window may have shown further background traffic. */
+    private List<Fault> listOtherPoints(Trial trial, Baseline baseline, List<Observation> runs, Observation shownRun) {
+        Reach reach = collectReach(trial.experiment(), runs, baseline, trial.knowledge().routing);
+        trial.knowledge().addReach(trial.experiment(), reach);
+        Set<Fault> points = new TreeSet<>(reach.points());
+        points.removeAll(EvidenceBuilder.collectPoints(trial.experiment(), shownRun));
+        return List.copyOf(points);
+    }
+
+    /** Returns the decision of {@code runs}, unless a fault has not fired or the window for late work contradicts it. */
+    private Decision confirmDecision(Trial trial, Baseline baseline, Runs runs)
+            throws TargetException, IOException, InterruptedException {
+        Decision decision = runs.decision();
+        for (Fault fault : runs.unfiredFaults()) {
+            if (!isUnreachable(trial, fault)) {
+                if (bed.isResumed.getAndSet(false)) {
+                    bed.invalidations.invalidateAnswers(fault + " was reached before the interruption, and is not now");
+                }
+                return new Decision(decision.sample(), fault + " did not fire, since no run made its call");
+            }
+        }
+        // Late work also makes a set look flaky, when it meets the next runs.
+        LateWorkWatch.LateFailure late = decision.isPass() || decision.flakiness() != null
+                ? lateWork.watchPasses(trial, baseline, runs.samples())
+                : null;
+        if (late != null && (decision.isPass() || late.decision().flakiness() == null)) {
+            bed.interference.addAnswer(trial.knowledge(), trial.experiment(), late.decision(), late.watch());
+            return late.decision();
+        }
+        bed.interference.addAnswer(trial.knowledge(), trial.experiment(), decision, null);
+        return decision;
+    }
+
+    /**
+     * Returns whether runs explain why {@code fault} has not fired: a subset of the other faults reaches it, so its name is valid here,
+     * and all the other faults together do not, or only by a stray retry.
+     */
+    private boolean isUnreachable(Trial trial, Fault fault) throws TargetException, IOException, InterruptedException {
+        FaultSet otherFaults = trial.experiment().faults().without(fault);
+        Experiment subset = trial.deriveExperiment(otherFaults);
+        if (!bed.settleTimes.hasPassed(subset)) {
+            // The call may be late work that only another worker has seen.
+            judgeExperiment(subset, true);
+        }
+        Reach reach = findReach(trial, otherFaults);
+        if (isRefusal(fault) && trial.knowledge().routing.isRandomFallback(fault.getRealService())) {
+            // The routing was unknown, so the set has had the repeats of a random one.
+            return true;
+        }
+        if (reach != null && reach.reliablePoints().contains(fault)) {
+            if (isRefusal(fault) && bed.pool.isReducible() && bed.pool.reduceToOneCopy()) {
+                bed.invalidations.invalidateAnswers("the copies of the services call different replicas of "
+                        + fault.getRealService() + "; only one runs from now on");
+            }
+            trial.checkCurrent();
+            return false;
+        }
+        List<FaultSet> subsets = new ArrayList<>(List.of(FaultSet.EMPTY));
+        otherFaults
+                .faults()
+                .forEach(other -> subsets.addAll(
+                        subsets.stream().map(faults -> faults.with(other)).toList()));
+        for (FaultSet faults : subsets) {
+            reach = findReach(trial, faults);
+            // A status or a cut can be injected with more parameters than are offered.
+            if (reach != null
+                    && reach.points().stream()
+                            .anyMatch(point -> point.getLocation().equals(fault.getLocation()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns what the request of {@code trial} reaches under {@code faults}, which run if necessary; null if they do not pass. */
+    private @Nullable Reach findReach(Trial trial, FaultSet faults)
+            throws TargetException, IOException, InterruptedException {
+        Experiment subset = trial.deriveExperiment(faults);
+        if (trial.knowledge().findReach(subset) == null) {
+            judgeExperiment(subset, false);
+        }
+        trial.checkCurrent();
+        return trial.knowledge().findReach(subset);
+    }
+
+    private Runs runExperiment(Trial trial, Baseline baseline)
+            throws TargetException, IOException, InterruptedException {
+        Experiment experiment = trial.experiment();
         int repeatCount = bed.file.repeatCount();
         // An outcome that varies shows mostly under single faults, and the slow ones get no further repeats.
         int passCount = experiment.faults().size() == 1 && repeatCount > 1 ? 2 * repeatCount : repeatCount;
-        Tally tally = bed.withLease(
-                PhaseRunner.canShareCopy(bed.file, baseline)
-                                && experiment.faults().countCrashes() == 0
-                        ? LeaseKind.SHARED
-                        : LeaseKind.EXCLUSIVE,
-                lease -> {
-                    Tally current = new Tally(
-                            bed,
-                            knowledge,
-                            baseline,
-                            experiment,
-                            passCount,
-                            bed.failures.countUnexplainedFailures(experiment),
-                            bed.failures.needsRefutation(experiment));
-                    new PhaseRunner(bed, knowledge, baseline, experiment, lease).runUntilDecided(current);
-                    return current;
-                });
-        Decision decision = Objects.requireNonNull(tally.getDecision());
-        Fault unfiredFault = tally.findUnfiredFault();
-        bed.interference.addAnswer(knowledge, experiment, decision);
-        if (unfiredFault != null && decision.sample().voidCause() == VoidCause.UNFIRED_FAULT) {
-            checkHiddenState(unfiredFault, decision.sample().run(), baseline);
+        boolean isShared = CopyDriver.canShareCopy(bed.file, baseline)
+                && experiment.faults().countCrashes() == 0;
+        return bed.withLease(isShared ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE, lease -> {
+            trial.checkCurrent();
+            Tally tally = new Tally(
+                    trial,
+                    baseline,
+                    passCount,
+                    bed.failures.countUnexplainedFailures(experiment),
+                    bed.failures.needsRefutation(experiment));
+            PhaseRunner runner = new PhaseRunner(trial, baseline, lease, tally);
+            Decision decision = runner.runUntilDecided();
+            Fault expectedFault = tally.findUnfiredFault();
+            if (expectedFault != null && decision.sample().voidCause() == VoidCause.UNFIRED_FAULT) {
+                checkHiddenState(expectedFault, decision.sample().run(), baseline);
+            }
+            List<Fault> unfiredFaults = new ArrayList<>();
+            for (Fault fault : decision.isPass() ? experiment.faults().faults() : List.<Fault>of()) {
+                if (!hasFired(fault, trial, baseline, tally.listSamples(), runner)) {
+                    unfiredFaults.add(fault);
+                }
+            }
+            return new Runs(decision, tally.listSamples(), unfiredFaults);
+        });
+    }
+
+    /** A refusal leaves no record. It meets every call to its instance, so it can miss only if callers choose another replica. */
+    private boolean hasFired(Fault fault, Trial trial, Baseline baseline, List<Sample> samples, PhaseRunner runner)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        String service = fault.getRealService();
+        if (fault.kind() == FaultKind.OUTAGE
+                || bed.listBypassedInstances().contains(fault.subject())
+                || samples.stream()
+                        .anyMatch(sample -> sample.run().firedFaults().contains(fault))) {
+            return true;
         }
-        return tally;
+        return fault.kind() == FaultKind.CRASH
+                && (bed.file.getService(service).instances().size() == 1
+                        || trial.knowledge().routing.isRandom(baseline, service)
+                        || (trial.experiment().faults().size() == 1
+                                && baseline.rotatingServices().contains(service))
+                        || runner.isCalledWithout(fault));
     }
 
     /** A call that no longer comes shows state in its caller, unless that caller has been restarted. */
@@ -214,17 +340,12 @@ final class ExperimentJudge {
     }
 
     /** Returns the calls that a crashed instance has refused: those that it gets in the experiment without its crash. */
-    private List<CallSite> findRefusedCalls(Experiment experiment, Knowledge knowledge)
-            throws TargetException, IOException, InterruptedException {
+    private List<CallSite> findRefusedCalls(Trial trial) throws TargetException, IOException, InterruptedException {
+        FaultSet faults = trial.experiment().faults();
         List<CallSite> sites = new ArrayList<>();
-        for (Fault fault : experiment.faults().faults().stream()
-                .filter(ExperimentJudge::isRefusal)
-                .toList()) {
-            Experiment subset = removeFault(experiment, fault);
-            if (knowledge.findReach(subset) == null) {
-                judgeExperiment(subset, knowledge, false);
-            }
-            Stream.ofNullable(knowledge.findReach(subset))
+        for (Fault fault :
+                faults.faults().stream().filter(ExperimentJudge::isRefusal).toList()) {
+            Stream.ofNullable(findReach(trial, faults.without(fault)))
                     .flatMap(reach -> streamRefusedCalls(fault, reach))
                     .forEach(sites::add);
         }
@@ -269,12 +390,16 @@ final class ExperimentJudge {
                 reliablePoints.addAll(EvidenceBuilder.collectPoints(experiment, run.removeStrayRetries(passingRuns)));
             }
             run.streamCalls().forEach(call -> {
-                sites.add(new CallSite(call.getParentPath(), call.callName(), call.instance()));
+                sites.add(new CallSite(call.getParentPath(), call.callName(), call.instance(), call.callerInstance()));
                 ServicesFile.Service service = bed.file.getService(call.getService());
                 boolean isRandom = routing.isRandom(baseline, service.name());
                 for (int index = 0; isRandom && index < service.instances().size(); index++) {
                     points.add(new Fault(FaultKind.CRASH, service.formatInstanceName(index)));
-                    sites.add(new CallSite(call.getParentPath(), call.callName(), service.formatInstanceName(index)));
+                    sites.add(new CallSite(
+                            call.getParentPath(),
+                            call.callName(),
+                            service.formatInstanceName(index),
+                            call.callerInstance()));
                 }
             });
         }
@@ -287,33 +412,6 @@ final class ExperimentJudge {
                     new Fault(FaultKind.OUTAGE, Call.getService(instance))));
         }
         return new Reach(points, reliablePoints, List.copyOf(sites));
-    }
-
-    /** Records what the answer relies on: the names of its calls, the absence of late work, and further repeats. */
-    private void publishAnswer(
-            Experiment experiment, Knowledge knowledge, Decision decision, List<Sample> samples, boolean isFinal) {
-        samples.forEach(sample -> bed.names.publishNames(sample.run()));
-        bed.checkVersion(knowledge);
-        bed.failures.addAnswer(experiment, decision.isPass());
-        boolean isUnconfirmed =
-                experiment.faults().size() == 1 && bed.repeater.addAnswer(experiment, decision, samples);
-        for (Sample sample : isFinal ? List.<Sample>of() : samples) {
-            // A stray timeout would not come again when the run is repeated for its watch.
-            if (sample.hasFailed() == (!decision.isPass() && decision.flakiness() == null)
-                    && (sample.run().slowPath() == null || sample.equals(decision.sample()))) {
-                isUnconfirmed |= bed.watches.requireWatches(
-                        experiment,
-                        sample,
-                        bed.behaviours.digestOutlines(sample.run()).values(),
-                        decision.isPass()
-                                && bed.file.expectation().command() != null
-                                && bed.file.keepsStatePerRun()
-                                && !bed.file.timing().lateWindow().isZero());
-            }
-        }
-        if (isUnconfirmed) {
-            onUnconfirmed.accept(experiment, decision.isPass());
-        }
     }
 
     static boolean isRefusal(Fault fault) {

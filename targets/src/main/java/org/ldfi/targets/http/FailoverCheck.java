@@ -1,6 +1,5 @@
 package org.ldfi.targets.http;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -53,7 +52,7 @@ final class FailoverCheck {
                 .toList();
         String service = Call.getService(origin.instance());
         // A refusal leaves no record, so every crashed replica counts as tried.
-        Set<String> triedInstances = new HashSet<>(Behaviours.findDownInstances(run));
+        Set<String> triedInstances = run.findDownInstances();
         triedInstances.removeIf(name -> !name.split("\\.", 2)[0].equals(service));
         triedInstances.addAll(attemptedInstances);
         // With random routing, retries meet one replica only by chance, and the cause must repeat.

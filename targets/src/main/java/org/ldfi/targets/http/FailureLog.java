@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.FaultSet;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunClassifier.Sample;
 
@@ -56,7 +55,7 @@ final class FailureLog {
         if (explanation == null || entry.unexplainedCount == 0) {
             entry.reason = failure.reason();
             entry.explanation = Objects.requireNonNullElse(explanation, "");
-            entry.dependsOnLateWork = !failure.isFinal();
+            entry.dependsOnLateWork = !failure.isFinal() && (entry.unexplainedCount == 0 || entry.dependsOnLateWork);
         }
         entry.unexplainedCount += explanation == null ? 1 : 0;
     }
@@ -73,35 +72,25 @@ final class FailureLog {
         return entry != null && entry.needsRefutation;
     }
 
-    /** Returns the experiments with faults that have an unexplained failure, and that the current search does not report. */
-    synchronized List<Experiment> listUnreportedFailures() {
-        return entriesByExperiment.entrySet().stream()
-                .filter(item -> item.getValue().unexplainedCount > 0
-                        && !item.getValue().isReported
-                        && item.getKey().faults().size() > 0)
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    /** Returns whether the current search reports {@code experiment} as failing or flaky. */
-    synchronized boolean isReported(Experiment experiment) {
-        Entry entry = entriesByExperiment.get(experiment);
-        return entry != null && entry.isReported;
-    }
-
     /** Returns the reason of a failure of {@code experiment}, or an empty string. */
     synchronized String getReason(Experiment experiment) {
         Entry entry = entriesByExperiment.get(experiment);
         return entry == null ? "" : entry.reason;
     }
 
-    /** Records that runs whose faults {@code isAffected} accepts were judged before their work had ended. */
-    synchronized void explainByLateWork(Predicate<FaultSet> isAffected) {
-        entriesByExperiment.forEach((experiment, entry) -> {
-            if (entry.dependsOnLateWork && isAffected.test(experiment.faults())) {
-                explainFailures(entry, "it was judged before its late work had ended");
-            }
-        });
+    /** Records that the runs of {@code experiment} were judged before their work had ended. */
+    synchronized void explainByLateWork(Experiment experiment) {
+        Entry entry = entriesByExperiment.get(experiment);
+        if (entry != null && entry.dependsOnLateWork) {
+            explainFailures(entry, "it was judged before its late work had ended");
+            entry.needsRefutation = false;
+        }
+    }
+
+    synchronized void explainByBackgroundCall(String callName) {
+        entriesByExperiment.values().stream()
+                .filter(entry -> entry.reason.contains(RunExecutor.UNTRACED_CALL) && entry.reason.contains(callName))
+                .forEach(entry -> explainFailures(entry, "that call proved to be background traffic"));
     }
 
     synchronized void explainByInterference() {
@@ -110,9 +99,10 @@ final class FailureLog {
                 .forEach(entry -> explainFailures(entry, "the copies of the services disturbed each other"));
     }
 
+    /** The failures become void. Some may have had another cause, so passes must still refute them. */
     private static void explainFailures(Entry entry, String explanation) {
+        entry.needsRefutation |= entry.unexplainedCount > 0;
         entry.unexplainedCount = 0;
-        entry.needsRefutation = false;
         entry.explanation = explanation;
     }
 

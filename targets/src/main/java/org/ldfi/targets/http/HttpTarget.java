@@ -1,10 +1,10 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,18 +21,22 @@ import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 
 /**
- * Real services as a target. By default an answer is given only after the window for its late work has passed. After
- * {@link #deferLateWork}, answers are provisional and come at once. Thread-safe.
+ * Real services as a target. An answer is final: it is given after the window for its late work. Only a discovery about all runs, such
+ * as a call's name, can still invalidate it. Thread-safe.
  */
 final class HttpTarget implements Target, ProvisionalAnswers {
 
+    /** Earlier releases stored passes before their window, and listed some of them in this file. */
     private static final String JOURNAL_FILE = "unconfirmed.jsonl";
 
     private final TestBed bed;
     private final ExperimentJudge judge;
-    private final LateWorkWatch watch;
-    private volatile @Nullable ExperimentJournal journal;
-    private volatile Map<Experiment, Boolean> inheritedAnswers = Map.of();
+
+    /** Whether the caller polls for invalidations and notices. A worker of a cluster does not. */
+    private volatile boolean isPolled;
+
+    private volatile boolean skipsLateWork;
+    private boolean hasAnswered;
 
     private interface Action<T> {
         T perform() throws TargetException, IOException, InterruptedException;
@@ -40,35 +44,44 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     HttpTarget(TestBed bed) {
         this.bed = bed;
-        this.judge = new ExperimentJudge(bed, this::recordUnconfirmed);
-        this.watch = new LateWorkWatch(bed);
+        this.judge = new ExperimentJudge(bed);
     }
 
-    void deferLateWork() {
-        bed.isDeferred = true;
+    void enablePolling() {
+        isPolled = true;
+    }
+
+    @Override
+    public void skipLateWork() {
+        skipsLateWork = true;
     }
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
         return performAction(() -> {
-            BaselineRecorder.verifyBaseline(bed, experiment);
-            while (true) {
-                Knowledge knowledge = bed.getKnowledge();
-                if (bed.repeater.isOverdue()) {
-                    bed.repeater.repeatExperiments(knowledge);
-                }
-                ExperimentJudge.Answer answer = judge.judgeExperiment(experiment);
-                if (bed.isDeferred
-                        || answer.isFinal()
-                        || (watch.awaitWindow(knowledge, remaining -> {}) && bed.verifyPasses(knowledge))) {
-                    // No caller asks for the notices of answers that are not deferred, so they travel with each answer.
-                    return completeEvidence(
-                            experiment,
-                            answer.evidence(),
-                            bed.isDeferred ? List.of() : listNotices(experiment::equals));
-                }
+            Evidence evidence = judge.judgeExperiment(experiment, !skipsLateWork);
+            if (!isPolled) {
+                reportInvalidation();
             }
+            return completeEvidence(experiment, evidence, isPolled ? listGaps() : listNotices(experiment::equals));
         });
+    }
+
+    /** Nothing starts the search again, so a discovery that invalidates earlier answers withholds the verdict. */
+    private synchronized void reportInvalidation() {
+        String reason = pollReason();
+        if (reason != null && hasAnswered) {
+            bed.notices.add(RunNotes.GAP_PREFIX + "earlier results are invalid, because " + reason
+                    + "; a campaign without --cluster starts its search again");
+        }
+        hasAnswered = true;
+    }
+
+    /** A gap decides the verdict, so it is stored with the results. */
+    private List<String> listGaps() {
+        return bed.notices.stream()
+                .filter(notice -> notice.startsWith(RunNotes.GAP_PREFIX))
+                .toList();
     }
 
     @Override
@@ -78,60 +91,44 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     @Override
     public @Nullable String beginSearch(Path directory, boolean isResumed) {
-        ExperimentJournal newJournal = new ExperimentJournal(directory.resolve(JOURNAL_FILE));
-        journal = newJournal;
-        inheritedAnswers = newJournal.readExperiments();
+        bed.isResumed.set(isResumed);
         if (!isResumed) {
             // No answer has been used yet, so earlier discoveries invalidate nothing.
             pollInvalidation();
+        } else if (Files.exists(directory.resolve(JOURNAL_FILE))) {
+            bed.invalidations.invalidateAnswers(
+                    "an earlier release of ldfi stored passes without awaiting their late work");
         }
         return null;
     }
 
     @Override
     public @Nullable String pollInvalidation() {
+        String reason = pollReason();
+        if (reason != null) {
+            bed.settleTimes.clearPasses();
+            bed.failures.clearAnswers();
+        }
+        return reason;
+    }
+
+    private @Nullable String pollReason() {
         bed.getKnowledge();
         String reason = bed.invalidations.pollReason();
         String name = bed.names.pollChangedName();
-        if (reason == null && name == null) {
-            return null;
-        }
-        bed.watches.clearRequirements();
-        bed.failures.clearAnswers();
-        inheritedAnswers = Map.of();
-        return reason == null ? "the name " + name + " proved not to identify one call in every run" : reason;
+        return reason == null && name != null
+                ? "the name " + name + " proved not to identify one call in every run"
+                : reason;
     }
 
     @Override
     public @Nullable String awaitConfirmation(Consumer<Duration> onWait) throws TargetException {
-        performAction(() -> {
-            try (TaskGroup tasks = new TaskGroup()) {
-                inheritedAnswers.forEach(
-                        (experiment, hasPassed) -> tasks.submitTask(() -> repeatAnswer(experiment, hasPassed)));
-                tasks.awaitTasks();
-            }
-            return true;
-        });
         while (true) {
             Knowledge knowledge = bed.getKnowledge();
             String invalidation = pollInvalidation();
-            if (invalidation != null
-                    || performAction(() -> watch.awaitWindow(knowledge, onWait)
-                            && bed.interference.verifyAnswers(knowledge)
-                            && bed.verifyPasses(knowledge))) {
+            if (invalidation != null || performAction(() -> bed.interference.verifyAnswers(knowledge))) {
                 return invalidation;
             }
-        }
-    }
-
-    private void repeatAnswer(Experiment experiment, boolean hasPassed)
-            throws TargetException, IOException, InterruptedException {
-        Evidence evidence = judge.judgeExperiment(experiment).evidence();
-        boolean isPass = Boolean.TRUE.equals(evidence.passed())
-                && Objects.requireNonNull(evidence.notes()).flakiness() == null;
-        if (hasPassed && !isPass) {
-            bed.invalidations.invalidateAnswers(
-                    "[" + experiment.faults() + "] passed before the interruption, and does not now");
         }
     }
 
@@ -149,8 +146,9 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         return Stream.of(
                         bed.failures.listNotices(isListed).stream(),
                         bed.notices.stream(),
+                        Remarks.listGaps(bed).stream(),
                         Remarks.describeBackgroundCalls(bed).stream(),
-                        bed.repeater.describeMissedRate().stream())
+                        judge.describeMissedRate().stream())
                 .flatMap(Function.identity())
                 .toList();
     }
@@ -180,13 +178,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                 evidence.spans(),
                 evidence.nondeterminism(),
                 new RunNotes(remarks, notes.otherPoints(), notes.flakiness()).withExchanges(notes.exchanges()));
-    }
-
-    private void recordUnconfirmed(Experiment experiment, boolean hasPassed) {
-        ExperimentJournal current = journal;
-        if (current != null) {
-            current.appendExperiment(experiment, hasPassed);
-        }
     }
 
     private <T> T performAction(Action<T> action) throws TargetException {

@@ -21,6 +21,9 @@ public final class HttpTargetFactory implements TargetFactory {
     /** No run without faults shows the callers' timeouts, so an estimate assumes this one. */
     private static final Duration TYPICAL_TIMEOUT = Duration.ofSeconds(1);
 
+    /** Experiments share a window for late work only if they are in progress together. Each takes a worker's threads. */
+    private static final int WATCHED_EXPERIMENT_COUNT = 64;
+
     private final ServicesFile file;
     private final TestBed bed;
     private final HttpTarget target;
@@ -48,12 +51,14 @@ public final class HttpTargetFactory implements TargetFactory {
 
     @Override
     public OptionalInt getMaxConcurrency() {
-        return OptionalInt.of(file.concurrency() * CopyPool.countCopies(file));
+        return OptionalInt.of(Math.max(
+                file.timing().lateWindow().isZero() ? 1 : WATCHED_EXPERIMENT_COUNT,
+                file.concurrency() * CopyPool.countCopies(file)));
     }
 
     @Override
     public Optional<ProvisionalAnswers> deferLateWork() {
-        target.deferLateWork();
+        target.enablePolling();
         return Optional.of(target);
     }
 
@@ -64,21 +69,40 @@ public final class HttpTargetFactory implements TargetFactory {
         int copyCount = bed.pool.countUsableCopies();
         double runMs =
                 times.getMeanRunNanos() / 1e6 + file.timing().settleTime().toMillis();
-        // Beside its repeats, an experiment on services with state has a run without faults, and at most about one
-        // restart.
-        double experimentMs =
-                file.repeatCount() * runMs + (file.isStateless() ? 0 : runMs + times.getFirstStartNanos() / 1e6);
-        double baseMs = file.timing().lateWindow().toMillis() + experimentCount * experimentMs / copyCount;
+        // Without state, a set has one phase, and its runs need no restart and no request after them.
+        int phaseCount = file.isStateless() ? 1 : 2;
+        int runCount =
+                file.repeatCount() == 1 ? phaseCount : Math.max(file.repeatCount(), RepeatPolicy.DETECTION_PASS_COUNT);
+        double experimentMs = phaseCount * runCount * runMs
+                + (file.isStateless() ? 0 : phaseCount * times.getFirstStartNanos() / 1e6);
+        double baseMs = countWindows(experimentCount, phaseCount, copyCount)
+                        * file.timing().lateWindow().toMillis()
+                + experimentCount * experimentMs / copyCount;
         double droppedCount = Math.ceil(experimentCount * droppedShare / copyCount);
         Duration requestTimeout = file.steps().get(0).timeout();
-        return Optional.of(
-                "about " + msFormatter.apply(baseMs + droppedCount * file.repeatCount() * TYPICAL_TIMEOUT.toMillis())
-                        + " on " + (copyCount == 1 ? "one copy" : copyCount + " copies") + " of the services"
-                        + (droppedCount == 0
-                                ? ""
-                                : " if callers time out after " + TYPICAL_TIMEOUT.toSeconds() + " s; "
-                                        + msFormatter.apply(baseMs + (droppedCount + 1) * requestTimeout.toMillis())
-                                        + " if they wait for the request's timeout_ms"));
+        return Optional.of("about "
+                + msFormatter.apply(
+                        baseMs + droppedCount * (file.repeatCount() + phaseCount) * TYPICAL_TIMEOUT.toMillis())
+                + " on " + (copyCount == 1 ? "one copy" : copyCount + " copies") + " of the services"
+                + (droppedCount == 0
+                        ? ""
+                        : " if callers time out after " + TYPICAL_TIMEOUT.toSeconds() + " s; "
+                                + msFormatter.apply(baseMs + (droppedCount + 1) * requestTimeout.toMillis())
+                                + " if they wait for the request's timeout_ms"));
+    }
+
+    /** Counts the windows for late work that follow one another: without faults, after the passing sets, and two for each held fault. */
+    private double countWindows(double experimentCount, int phaseCount, int copyCount) {
+        long faultedServiceCount = file.services().stream()
+                .filter(service -> service.proxyRules() != null && !file.isEntry(service))
+                .count();
+        boolean sharesWindows = file.expectation().command() == null || file.keepsStatePerRun();
+        return 1
+                + Math.ceil(
+                        sharesWindows
+                                ? experimentCount / WATCHED_EXPERIMENT_COUNT
+                                : experimentCount * phaseCount / copyCount)
+                + 2 * Math.ceil((double) faultedServiceCount / copyCount);
     }
 
     @Override

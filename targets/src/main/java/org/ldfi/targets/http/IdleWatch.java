@@ -39,8 +39,10 @@ final class IdleWatch {
 
     /** Returns the names of the calls since the last poll. */
     synchronized Set<String> pollCalls() {
-        beginActivity();
-        endActivity();
+        if (emptyRun != null && !emptyRun.getRecord().getUntracedCalls().isEmpty()) {
+            beginActivity();
+            endActivity();
+        }
         Set<String> names = Set.copyOf(callNames);
         callNames.clear();
         return names;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,13 @@ final class InterferenceCheck {
     private int knowledgeVersion;
     private @Nullable Answer firstFlakyAnswer;
 
-    private record Answer(Experiment experiment, int phase, boolean hasFailed, boolean isFlaky) {}
+    /** {@code lateWatch} is set if the experiment failed only in that watch. */
+    private record Answer(
+            Experiment experiment,
+            int phase,
+            boolean hasFailed,
+            boolean isFlaky,
+            @Nullable Watch lateWatch) {}
 
     InterferenceCheck(TestBed bed) {
         this.bed = bed;
@@ -39,7 +44,8 @@ final class InterferenceCheck {
      * Keeps the first failure with each reason and faulted services, and the first pass of each kind of fault in each service. A
      * request without a response is left out, since its repeat would cost the whole timeout.
      */
-    synchronized void addAnswer(Knowledge knowledge, Experiment experiment, Decision decision) {
+    synchronized void addAnswer(
+            Knowledge knowledge, Experiment experiment, Decision decision, @Nullable Watch lateWatch) {
         if (knowledge.version > knowledgeVersion) {
             knowledgeVersion = knowledge.version;
             answersByKind.clear();
@@ -47,8 +53,9 @@ final class InterferenceCheck {
         }
         Sample sample = decision.sample();
         if (decision.flakiness() != null) {
-            firstFlakyAnswer =
-                    firstFlakyAnswer == null ? new Answer(experiment, sample.phase(), true, true) : firstFlakyAnswer;
+            firstFlakyAnswer = firstFlakyAnswer == null
+                    ? new Answer(experiment, sample.phase(), true, true, lateWatch)
+                    : firstFlakyAnswer;
             return;
         }
         List<Fault> faults = experiment.faults().faults();
@@ -61,7 +68,7 @@ final class InterferenceCheck {
                     List.of(
                             failure == null ? faults.get(0).kind() : failure,
                             faults.stream().map(Fault::getRealService).collect(Collectors.toSet())),
-                    new Answer(experiment, sample.phase(), sample.hasFailed(), false));
+                    new Answer(experiment, sample.phase(), sample.hasFailed(), false, lateWatch));
         }
     }
 
@@ -73,9 +80,12 @@ final class InterferenceCheck {
         bed.pool.forceSingleCopy(true);
         try {
             for (Answer answer : listAnswers()) {
-                Baseline baseline = BaselineRecorder.getBaseline(bed, knowledge, answer.experiment());
-                bed.withLease(LeaseKind.EXCLUSIVE, lease -> verifyAnswer(answer, knowledge, baseline, lease));
-                bed.checkVersion(knowledge);
+                Trial trial = Trial.beginTrial(bed, answer.experiment());
+                Baseline baseline = BaselineRecorder.getBaseline(bed, answer.experiment());
+                bed.withLease(LeaseKind.EXCLUSIVE, lease -> verifyAnswer(answer, trial, baseline, lease));
+                if (bed.getKnowledge().version != knowledge.version) {
+                    return false;
+                }
             }
             return true;
         } catch (HiddenStateException e) {
@@ -97,22 +107,40 @@ final class InterferenceCheck {
     }
 
     /** One run with the same outcome suffices. Otherwise the experiment is decided anew. */
-    private boolean verifyAnswer(Answer answer, Knowledge knowledge, Baseline baseline, Lease lease)
+    private boolean verifyAnswer(Answer answer, Trial trial, Baseline baseline, Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        PhaseRunner runner = new PhaseRunner(bed, knowledge, baseline, answer.experiment(), lease);
-        Tally tally = new Tally(
-                bed, knowledge, baseline, answer.experiment(), RepeatPolicy.MAJORITY_RUN_COUNT, 0, answer.hasFailed());
-        runner.addVerifiedRun(
-                tally, Math.min(answer.phase(), baseline.predecessors().size()), Set.of());
+        Watch late = answer.lateWatch();
+        if (late != null) {
+            return verifyLateFailure(
+                    new Watch(trial, late.baseline(), late.phase(), late.passes(), late.mode()), lease);
+        }
+        Tally tally = new Tally(trial, baseline, RepeatPolicy.MAJORITY_RUN_COUNT, 0, answer.hasFailed());
+        PhaseRunner runner = new PhaseRunner(trial, baseline, lease, tally);
+        runner.addVerifiedRun(Math.min(answer.phase(), baseline.predecessors().size()));
         if (tally.listSamples().stream().anyMatch(sample -> sample.hasFailed() == answer.hasFailed())) {
             return true;
         }
-        Decision decision = runner.runUntilDecided(tally);
-        if (decision.flakiness() != null && !answer.isFlaky()) {
-            bed.invalidateByFailure(answer.experiment(), knowledge);
+        Decision decision = runner.runUntilDecided();
+        if (decision.flakiness() != null && !answer.hasFailed()) {
+            bed.invalidations.invalidateAnswers("further runs of ["
+                    + answer.experiment().faults() + "] contradict its pass: " + decision.flakiness());
         } else if (decision.flakiness() == null && decision.isPass() == answer.hasFailed()) {
             bed.recordInterference();
         }
+        return false;
+    }
+
+    private boolean verifyLateFailure(Watch watch, Lease lease)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        for (int count = 0; count < RepeatPolicy.MAJORITY_RUN_COUNT; count++) {
+            if (!(new WatchGroup(bed, lease, List.of(watch))
+                            .performWatches(true)
+                            .get(0)
+                    instanceof WatchResult.Passed)) {
+                return true;
+            }
+        }
+        bed.recordInterference();
         return false;
     }
 }

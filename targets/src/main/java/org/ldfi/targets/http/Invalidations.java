@@ -12,6 +12,11 @@ final class Invalidations {
         version++;
     }
 
+    /** Records a discovery that affects only the trials in progress. */
+    synchronized void invalidateTrials() {
+        version++;
+    }
+
     /** Returns a number that grows with each discovery. */
     synchronized int getVersion() {
         return version;

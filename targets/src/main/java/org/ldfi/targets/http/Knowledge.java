@@ -5,37 +5,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.Request;
 
-/** What earlier runs have shown. It holds for one version of the call names and of the settle times. Thread-safe. */
+/** What earlier runs have shown. It holds for one version of the call names. Thread-safe. */
 final class Knowledge {
     private static final int MAX_STORED_POINT_COUNT = 1_000_000;
 
     final int version;
 
-    /** The calls that a baseline has shown to keep their replica. Other baselines need no long sequence for them. */
-    final Set<String> fixedRoutes = ConcurrentHashMap.newKeySet();
-
     final ReplicaRouting routing = new ReplicaRouting();
-
-    /** The locations of the faults that have made a caller wait for its timeout. */
-    final Set<String> delayedLocations = ConcurrentHashMap.newKeySet();
-
-    /** The experiments that have failed after a restart of everything that may hold state. */
-    final Set<Experiment> verifiedFailures = ConcurrentHashMap.newKeySet();
-
-    /** The combinations of behaviours under faults that have passed with all those instances newly started. */
-    final Set<Set<UUID>> checkedCombinations = ConcurrentHashMap.newKeySet();
-
-    /** The behaviours of newly started instances in their first request. */
-    private final Set<UUID> firstBehaviours = ConcurrentHashMap.newKeySet();
-    /** The behaviours of instances that had served only requests without faults since their start. */
-    private final Set<UUID> laterBehaviours = ConcurrentHashMap.newKeySet();
 
     private final Map<Experiment, BaselineSlot> baselineSlots = new ConcurrentHashMap<>();
     private final Map<Experiment, Reach> reachesByExperiment = new LinkedHashMap<>(16, 0.75f, true);
@@ -44,6 +27,12 @@ final class Knowledge {
     /** Holds the baseline of one seed and request. The thread that records it holds the monitor. */
     static final class BaselineSlot {
         volatile @Nullable Baseline baseline;
+
+        /** The version of the {@link SettleTimes} under which {@link #baseline} was recorded. */
+        int settleVersion;
+
+        /** Held during the watch of the request without faults, which concurrent control runs share. */
+        final Object watchMonitor = new Object();
     }
 
     /**
@@ -54,28 +43,23 @@ final class Knowledge {
     record Reach(Set<Fault> points, Set<Fault> reliablePoints, List<CallSite> sites) {}
 
     /** One call that the handler at {@code parentPath} made. */
-    record CallSite(String parentPath, String callName, String instance) {}
+    record CallSite(
+            String parentPath,
+            String callName,
+            String instance,
+            @Nullable String callerInstance) {}
 
     Knowledge(int version) {
         this.version = version;
     }
 
-    /** Records the behaviours of the {@code restarted} instances, which were new in the run. */
-    void addBehaviours(boolean isFirstRequest, Map<String, UUID> behavioursByInstance, Set<String> restarted) {
-        behavioursByInstance.forEach((instance, behaviour) -> {
-            if (restarted.contains(instance)) {
-                (isFirstRequest ? firstBehaviours : laterBehaviours).add(behaviour);
-            }
-        });
-    }
-
-    /** A later request may behave like a first one. */
-    boolean hasBehaviour(boolean isFirstRequest, UUID behaviour) {
-        return firstBehaviours.contains(behaviour) || (!isFirstRequest && laterBehaviours.contains(behaviour));
-    }
-
     BaselineSlot getBaselineSlot(Experiment faultFreeExperiment) {
         return baselineSlots.computeIfAbsent(faultFreeExperiment, key -> new BaselineSlot());
+    }
+
+    /** Streams the requests whose baselines this process has been asked for. */
+    Stream<Request> streamRequests() {
+        return baselineSlots.keySet().stream().map(Experiment::request);
     }
 
     /** Returns {@code faultFreeExperiment}, unless it has no baseline yet and another experiment has. */
@@ -104,11 +88,16 @@ final class Knowledge {
         return faults;
     }
 
+    synchronized void removeReach(Experiment experiment) {
+        Reach reach = reachesByExperiment.remove(experiment);
+        storedPointCount -= reach == null ? 0 : reach.points().size();
+    }
+
     /** Stores {@code reach}, and drops the least recently used ones beyond the limit. */
     synchronized void addReach(Experiment experiment, Reach reach) {
-        if (reachesByExperiment.putIfAbsent(experiment, reach) == null) {
-            storedPointCount += reach.points().size();
-        }
+        removeReach(experiment);
+        reachesByExperiment.put(experiment, reach);
+        storedPointCount += reach.points().size();
         for (var reaches = reachesByExperiment.values().iterator(); storedPointCount > MAX_STORED_POINT_COUNT; ) {
             storedPointCount -= reaches.next().points().size();
             reaches.remove();

@@ -2,16 +2,18 @@ package org.ldfi.targets.http;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Exchange;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 
@@ -25,7 +27,6 @@ import org.ldfi.model.Results;
  * @param slowPath an attempt that timed out although no fault explains it
  * @param hasStall whether a stall of the client or of the proxies delayed a message
  * @param untracedCalls the names of the calls without a trace context, apart from background traffic
- * @param lifetimes the process of each instance during the run
  */
 record Observation(
         Call entry,
@@ -35,10 +36,11 @@ record Observation(
         FaultSet firedFaults,
         @Nullable String slowPath,
         boolean hasStall,
-        List<String> untracedCalls,
-        Map<String, ProcessLifetime> lifetimes,
-        long endNanos) {
+        List<String> untracedCalls) {
     private static final Duration MIN_HANG_TIME = Duration.ofSeconds(5);
+
+    /** The root's result if the run passed, and a request without faults failed after it. */
+    private static final String LATER_REQUEST_FAILED = "later request failed";
 
     /**
      * Why a run is no pass.
@@ -75,6 +77,15 @@ record Observation(
             return responseFailure != null || (result != null && !result.equals(Results.CHECK_FAILED));
         }
 
+        boolean isExit() {
+            return Results.PROCESS_EXITED.equals(result);
+        }
+
+        /** Returns whether no trace id links the failure to its run, so that it may be the late work of another run. */
+        boolean isUntraced() {
+            return isExit() || reason.contains(RunExecutor.UNTRACED_CALL);
+        }
+
         private boolean isClosedConnection() {
             return responseFailure == null
                     ? reason.startsWith(StepClient.CONNECTION_CLOSED)
@@ -89,8 +100,53 @@ record Observation(
     }
 
     Observation withFailure(Failure newFailure) {
+        return new Observation(entry, steps, newFailure, faults, firedFaults, slowPath, hasStall, untracedCalls);
+    }
+
+    /** Returns this run with the failure and the delays of {@code laterRun}, a request without faults that followed it and failed. */
+    Observation withLaterFailure(Observation laterRun) {
+        Failure later = Objects.requireNonNull(laterRun.failure);
+        Failure newFailure = later.isUntraced()
+                ? later
+                : new Failure(
+                        later.result() == null ? null : LATER_REQUEST_FAILED,
+                        "a later request without faults fails: " + later.reason(),
+                        later.remedy());
         return new Observation(
-                entry, steps, newFailure, faults, firedFaults, slowPath, hasStall, untracedCalls, lifetimes, endNanos);
+                entry,
+                steps,
+                newFailure,
+                faults,
+                firedFaults,
+                slowPath == null ? laterRun.slowPath : slowPath,
+                hasStall || laterRun.hasStall,
+                untracedCalls);
+    }
+
+    /** Returns this run without the ids in which the reason of its failure differs from that of {@code other}, as a check may print. */
+    Observation maskVaryingIds(Observation other) {
+        if (failure == null || other.failure == null || failure.isUntraced()) {
+            return this;
+        }
+        String reason = MessageMasks.maskDifferences(failure.reason(), other.failure.reason());
+        return withFailure(new Failure(failure.result(), reason, failure.remedy(), failure.responseFailure()));
+    }
+
+    /** Returns whether {@code other} had the same faults fire, and the same attempts and outcome, on any replicas. */
+    boolean isLike(Observation other) {
+        return firedFaults.equals(other.firedFaults) && getShape(false).equals(other.getShape(false));
+    }
+
+    /** Returns the crashed instances, and the services of the outages. */
+    Set<String> findDownInstances() {
+        Set<String> instances = new TreeSet<>(faults.collectSubjects(FaultKind.CRASH));
+        instances.addAll(faults.collectSubjects(FaultKind.OUTAGE));
+        Set<String> paths = faults.faults().stream()
+                .filter(fault -> fault.kind().isMidRunCrash())
+                .map(Fault::getLocation)
+                .collect(Collectors.toSet());
+        streamCalls().filter(call -> paths.contains(call.path())).forEach(call -> instances.add(call.instance()));
+        return instances;
     }
 
     /** Returns whether the run has failed in a way that no late work can change. */
@@ -131,16 +187,7 @@ record Observation(
                         .anyMatch(paths -> !paths.contains(path) && paths.contains(path.replaceFirst("[0-9]+$", "1"))))
                 .toList();
         return new Observation(
-                entry.removeCalls(strayPaths),
-                steps,
-                failure,
-                faults,
-                firedFaults,
-                slowPath,
-                hasStall,
-                untracedCalls,
-                lifetimes,
-                endNanos);
+                entry.removeCalls(strayPaths), steps, failure, faults, firedFaults, slowPath, hasStall, untracedCalls);
     }
 
     /** Streams all attempts, parents first. */

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.targets.http.RunClassifier.Sample;
 
@@ -38,7 +39,7 @@ final class RepeatPolicy {
     /** 5 runs with one outcome, which rule out that the two outcomes are equally likely. */
     static final int MAJORITY_RUN_COUNT = countRuns(0.5, MISS_PROBABILITY);
 
-    /** How long runs go on that refute a failure, or that are void. Runs of up to 0.7 s reach their full count in it. */
+    /** How long void runs go on, and the repeats toward {@link #DETECTION_PASS_COUNT}. */
     static final Duration TIME_LIMIT = Duration.ofSeconds(30);
 
     /** The void runs that must fit before {@link #TIME_LIMIT} applies: a streak of delays on used and on new processes. */
@@ -47,11 +48,17 @@ final class RepeatPolicy {
     /** Ends an experiment whose void failures keep coming. It has room for several refutations. */
     private static final int MAX_RUN_COUNT = 5 * REFUTATION_PASS_COUNT;
 
+    /** As {@link #MAX_RUN_COUNT}, for slow runs once {@link #MIN_RECURRENCE_COUNT} of them have failed. */
+    private static final Duration MAX_REFUTATION_TIME = Duration.ofMinutes(3);
+
+    private static final int MIN_RECURRENCE_COUNT = 3;
+
+    private final long startNanos;
     private final LongSupplier clockNanos;
-    private int earlierFailureCount;
+    private final int earlierFailureCount;
     private final List<Sample> samples = new ArrayList<>();
     private boolean hasSeenFailure;
-    private long lastFailureNanos;
+
     private long lastCountedNanos;
     private int passCountSinceFailure;
     private int voidStreakLength;
@@ -81,8 +88,8 @@ final class RepeatPolicy {
         this.clockNanos = clockNanos;
         this.earlierFailureCount = earlierFailureCount;
         this.hasSeenFailure = earlierFailureCount > 0 || hasVoidFailure;
-        this.lastFailureNanos = clockNanos.getAsLong();
-        this.lastCountedNanos = lastFailureNanos;
+        this.startNanos = clockNanos.getAsLong();
+        this.lastCountedNanos = startNanos;
     }
 
     /** Returns the failure rate that {@code passCount} passes miss with {@link #MISS_PROBABILITY}. */
@@ -104,14 +111,9 @@ final class RepeatPolicy {
         }
         if (sample.hasFailed()) {
             hasSeenFailure = true;
-            lastFailureNanos = clockNanos.getAsLong();
+
             passCountSinceFailure = 0;
         }
-    }
-
-    /** Adds a failure that rules out a pass, but does not count toward a finding. */
-    void addEarlierFailure() {
-        earlierFailureCount++;
     }
 
     List<Sample> listCountedSamples() {
@@ -169,7 +171,15 @@ final class RepeatPolicy {
                     "none of its last " + voidStreakLength + " runs counted, because "
                             + Objects.requireNonNull(last.voidCause()).description);
         }
-        return samples.size() >= MAX_RUN_COUNT + 2 * plan.passCount() ? describeFlakiness() : null;
+        long recurrenceCount = IntStream.range(1, samples.size())
+                .filter(index -> samples.get(index).hasFailed()
+                        && !samples.get(index).isCounted()
+                        && !samples.get(index - 1).hasFailed())
+                .count();
+        boolean isOverdue = recurrenceCount >= MIN_RECURRENCE_COUNT
+                && counted.stream().noneMatch(Sample::hasFailed)
+                && clockNanos.getAsLong() - startNanos >= MAX_REFUTATION_TIME.toNanos();
+        return isOverdue || samples.size() >= MAX_RUN_COUNT + 2 * plan.passCount() ? describeFlakiness() : null;
     }
 
     /** A failure that counts is never outvoted. With a routed crash, it gets as many runs to come again as a refutation has. */
@@ -178,9 +188,7 @@ final class RepeatPolicy {
         if (hasCountedFailure && !plan.hasRoutedCrash()) {
             return describeFlakiness();
         }
-        boolean isRefuted = passCountSinceFailure >= REFUTATION_PASS_COUNT
-                || (passCountSinceFailure >= MAJORITY_RUN_COUNT && hasExpired(lastFailureNanos));
-        if (passCountSinceFailure < plan.passCount() || (hasSeenFailure && !isRefuted)) {
+        if (passCountSinceFailure < Math.max(plan.passCount(), hasSeenFailure ? REFUTATION_PASS_COUNT : 0)) {
             return null;
         }
         return hasCountedFailure ? describeFlakiness() : chooseSample(passes);
@@ -201,16 +209,16 @@ final class RepeatPolicy {
                         : "it passed in some runs, and failed in " + failureCount);
     }
 
-    /** Prefers the earliest phase, then the most frequent shape. */
-    private static Decision chooseSample(List<Sample> candidates) {
+    /** Prefers the earliest phase, then the most frequent shape. The words in which the reasons of failures differ are masked. */
+    static Decision chooseSample(List<Sample> candidates) {
         Map<Object, Long> countsByShape = candidates.stream()
                 .collect(Collectors.groupingBy(sample -> sample.run().getShape(false), Collectors.counting()));
-        return new Decision(
-                Collections.min(
-                        candidates,
-                        Comparator.comparingInt(Sample::phase)
-                                .thenComparingLong(sample ->
-                                        -countsByShape.getOrDefault(sample.run().getShape(false), 0L))),
-                null);
+        Sample chosen = Collections.min(
+                candidates,
+                Comparator.comparingInt(Sample::phase)
+                        .thenComparingLong(sample ->
+                                -countsByShape.getOrDefault(sample.run().getShape(false), 0L)));
+        Observation run = candidates.stream().map(Sample::run).reduce(chosen.run(), Observation::maskVaryingIds);
+        return new Decision(new Sample(chosen.phase(), run, chosen.voidCause()), null);
     }
 }

@@ -87,7 +87,8 @@ final class ReplicaRouting {
         return Math.max(passCount, needsSurvey ? SURVEY_RUN_COUNT : 0);
     }
 
-    private boolean mayBeRandom(ServicesFile file, Baseline baseline, String service) {
+    /** Returns whether {@code service} has random routing, or is a fallback service whose routing no runs have shown yet. */
+    boolean mayBeRandom(ServicesFile file, Baseline baseline, String service) {
         return isRandom(baseline, service)
                 || (isFallbackService(file, baseline, service) && !isRandomByFallbackService.containsKey(service));
     }
@@ -109,7 +110,7 @@ final class ReplicaRouting {
         return faults.faults().stream().filter(fault -> fault.kind().isCrash()).map(Fault::getRealService);
     }
 
-    private static boolean isFallbackService(ServicesFile file, Baseline baseline, String service) {
+    static boolean isFallbackService(ServicesFile file, Baseline baseline, String service) {
         return countReplicas(file, service) > 1 && !baseline.calledServices().contains(service);
     }
 

@@ -34,7 +34,7 @@ final class RunClassifier {
     enum VoidCause {
         STALL("ldfi's own client or proxy stalled"),
         TIMEOUT("a call without a fault timed out"),
-        USED_PROCESS("a process that had served earlier runs behaved as no new one has"),
+        USED_PROCESS("its processes had served other runs with faults"),
         UNFIRED_FAULT("a fault of the set did not fire");
 
         final String description;
@@ -73,7 +73,7 @@ final class RunClassifier {
         this.unfiredFaults = new TreeSet<>(expectedFaults);
     }
 
-    /** {@code isVerified} says whether newly started processes have shown everything that the processes did in {@code run}. */
+    /** {@code isVerified} says whether earlier runs with faults are ruled out as the cause of the outcome. */
     Sample classifyRun(int phase, Observation run, boolean isVerified) {
         hasSeenFailure |= run.failure() != null;
         VoidCause cause = findDelay(phase, run);

@@ -1,20 +1,24 @@
 package org.ldfi.targets.http;
 
 import java.time.Duration;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import org.ldfi.model.Fault;
+import java.util.stream.Stream;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.RunNotes;
 import org.ldfi.targets.http.proxy.LateCall;
+import org.ldfi.targets.http.proxy.RunRegistry;
 
 /**
- * How long runs wait for their work. Late work lengthens these waits for the runs that have faults in the same services, and
- * invalidates the answers so far. Thread-safe.
+ * How long runs keep their faults after their last call. A late call lengthens that time for its experiment and for the
+ * supersets of its faults, whose {@linkplain Trial trials} then begin again. Thread-safe.
  */
 final class SettleTimes {
     /** Covers the variation of a timer on a busy machine. */
@@ -23,105 +27,159 @@ final class SettleTimes {
     /** A caller that keeps retrying is always late by a little more, so a time that proved too short grows faster. */
     private static final int GROWTH_FACTOR = 3;
 
+    /** As many runs as the proxies of one copy remember. */
+    private static final int MAX_RUN_COUNT = 100_000;
+
     private final ServicesFile.Timing timing;
+    private final ActiveClock clock;
     private final Invalidations invalidations;
     private final FailureLog failures;
-    private final Map<Set<String>, Waits> waitsByFaultedServices = new HashMap<>();
-    private final Set<String> ignoredRunIds = new HashSet<>();
+    private final Set<String> notices;
+
+    /** The keys have no faults. */
+    private final Map<Experiment, List<Extension>> extensionsByRequest = new HashMap<>();
+
+    private final Map<String, EndedRun> runsById = new LinkedHashMap<>();
+    private final Set<Experiment> heldExperiments = new HashSet<>();
+    private final Set<String> endlessCalls = new HashSet<>();
+
+    /** The experiments that have passed, each with the names of the calls that its answer is known to cover. */
+    private final Map<Experiment, Set<String>> callNamesByPass = new HashMap<>();
+
+    private record Extension(FaultSet faults, Duration settleTime) {}
 
     /**
-     * The waits of one run.
+     * A run that waited for {@code settleTime}.
      *
-     * @param settleTime how long no call must be open before the faults end
-     * @param recheckTime how long the check command is repeated after the faults have ended
+     * @param isSettled false if it was still making calls at its timeout
+     * @param pausedNanos the pauses of this process until it began
      */
-    record Waits(Duration settleTime, Duration recheckTime) {
-        Waits merge(Waits other) {
-            return new Waits(
-                    Collections.max(List.of(settleTime, other.settleTime)),
-                    Collections.max(List.of(recheckTime, other.recheckTime)));
-        }
-    }
+    record EndedRun(Experiment experiment, Duration settleTime, boolean isSettled, long pausedNanos) {}
 
-    SettleTimes(ServicesFile.Timing timing, Invalidations invalidations, FailureLog failures) {
+    SettleTimes(
+            ServicesFile.Timing timing,
+            ActiveClock clock,
+            Invalidations invalidations,
+            FailureLog failures,
+            Set<String> notices) {
         this.timing = timing;
+        this.clock = clock;
         this.invalidations = invalidations;
         this.failures = failures;
+        this.notices = notices;
     }
 
-    synchronized Waits getWaits(FaultSet faults) {
-        return getWaits(collectServices(faults));
+    synchronized Duration getSettleTime(Experiment experiment) {
+        return streamExtensions(experiment)
+                .map(Extension::settleTime)
+                .max(Comparator.naturalOrder())
+                .orElse(timing.settleTime());
     }
 
-    private Waits getWaits(Set<String> services) {
-        return waitsByFaultedServices.entrySet().stream()
-                .filter(entry -> services.containsAll(entry.getKey()))
-                .map(Map.Entry::getValue)
-                .reduce(new Waits(timing.settleTime(), Duration.ZERO), Waits::merge);
+    /** Returns a number that grows with the settle time of {@code experiment} or of any subset of its faults. */
+    synchronized int getVersion(Experiment experiment) {
+        return (int) streamExtensions(experiment).count();
     }
 
-    /** Disregards the late calls of a run that no pass relies on. */
-    synchronized void ignoreRun(String runId) {
-        ignoredRunIds.add(runId);
+    private Stream<Extension> streamExtensions(Experiment experiment) {
+        return extensionsByRequest.getOrDefault(BaselineRecorder.removeFaults(experiment), List.of()).stream()
+                .filter(extension -> experiment
+                        .faults()
+                        .faults()
+                        .containsAll(extension.faults().faults()));
     }
 
-    /** Returns whether {@code call} lengthens any wait. */
-    synchronized boolean addLateCall(LateCall call) {
-        if (!call.wasRunIdle()
-                || ignoredRunIds.contains(call.runId())
-                || call.delay().compareTo(timing.lateWindow()) > 0) {
-            return false;
+    /** Records a run whose late calls matter, because a pass may rely on it. */
+    synchronized void addRun(String runId, EndedRun run) {
+        runsById.put(runId, run);
+        if (runsById.size() > MAX_RUN_COUNT) {
+            runsById.remove(runsById.keySet().iterator().next());
         }
-        Duration time = extendTime(getWaits(call.faults()).settleTime(), call.delay());
-        String event = call.callName() + " came " + call.delay().toMillis() + " ms after the run of [" + call.faults()
-                + "] had gone idle, so such runs";
-        // The run's later calls follow from this one's rejection.
-        return extendSettleTime(collectServices(call.faults()), time, event) && ignoredRunIds.add(call.runId());
     }
 
-    /** Nothing tells the run or the delay of a late call without a trace context, so runs wait for the whole window. */
-    synchronized void addUntracedCall(String callName) {
-        String service = callName.substring(0, callName.indexOf('.'));
-        extendSettleTime(
-                Set.of(service),
-                timing.lateWindow(),
-                "the call " + callName + " arrived between runs and without a trace context, so runs with a fault in "
-                        + service);
+    /** Takes account of the calls that have followed the runs of {@code registry}. Only the first call of a run counts. */
+    void pollLateCalls(RunRegistry registry) {
+        registry.pollLateCalls().forEach(this::addLateCall);
+        registry.pollRecoveredRunIds().forEach(this::addRecoveryCall);
     }
 
-    /** Records that the check command passed after a run of {@code faults}, and failed {@code delay} later. */
-    synchronized void addLateCheckFailure(FaultSet faults, Duration delay) {
-        Duration time = extendTime(getWaits(faults).recheckTime(), delay);
-        if (time.compareTo(getWaits(faults).recheckTime()) <= 0) {
+    private synchronized void addRecoveryCall(String runId) {
+        Stream.ofNullable(runsById.remove(runId)).forEach(run -> requireHold(run.experiment()));
+    }
+
+    /** Records that a call or a command has followed {@code experiment}. Only a run that holds its faults shows whether it is late work. */
+    synchronized void requireHold(Experiment experiment) {
+        heldExperiments.add(experiment);
+    }
+
+    synchronized boolean needsHold(Experiment experiment) {
+        return heldExperiments.contains(experiment);
+    }
+
+    private synchronized void addLateCall(LateCall call) {
+        EndedRun run = runsById.remove(call.runId());
+        if (run == null || timing.lateWindow().isZero()) {
             return;
         }
-        waitsByFaultedServices.merge(collectServices(faults), new Waits(Duration.ZERO, time), Waits::merge);
-        invalidations.invalidateAnswers("expect.command failed " + delay.toMillis() + " ms after the run of [" + faults
-                + "], so such runs now repeat it for " + time.toMillis() + " ms");
-    }
-
-    /** Returns the time that replaces {@code current} after an event with {@code delay}; {@code current} if that covers it. */
-    private Duration extendTime(Duration current, Duration delay) {
-        if (delay.plus(MARGIN.dividedBy(2)).compareTo(current) < 0) {
-            return current;
+        if (call.delay().minusNanos(clock.getPausedNanos() - run.pausedNanos()).compareTo(timing.lateWindow()) > 0) {
+            notices.add(
+                    RunNotes.GAP_PREFIX + "the call " + call.callName()
+                            + " came after the late_window_ms of its request, and was rejected; raise"
+                            + " late_window_ms or, if a later request caused the call, send it with the trace context of that request");
+        } else {
+            extendSettleTime(run, call);
         }
-        long neededMs = delay.plus(delay.dividedBy(10)).toMillis();
-        long grownMs = current.toMillis() * (current.equals(timing.settleTime()) ? 1 : GROWTH_FACTOR);
-        return MARGIN.plusMillis(
-                Math.min(Math.max(neededMs, grownMs), timing.lateWindow().toMillis()));
     }
 
-    private boolean extendSettleTime(Set<String> services, Duration time, String subject) {
-        if (time.compareTo(getWaits(services).settleTime()) <= 0) {
-            return false;
+    /** Makes later runs like {@code run} wait for {@code call}, or records that no wait can include it. */
+    synchronized void extendSettleTime(EndedRun run, LateCall call) {
+        Experiment experiment = run.experiment();
+        Duration current = getSettleTime(experiment);
+        if (run.settleTime().compareTo(current) < 0) {
+            // The trial of that run has begun again already.
+            return;
         }
-        waitsByFaultedServices.merge(services, new Waits(time, Duration.ZERO), Waits::merge);
-        failures.explainByLateWork(faults -> collectServices(faults).containsAll(services));
-        invalidations.invalidateAnswers(subject + " now wait " + time.toMillis() + " ms");
-        return true;
+        boolean hasProvedShort = streamExtensions(experiment)
+                .anyMatch(extension -> extension.faults().equals(experiment.faults()));
+        long neededMs = Math.max(
+                call.delay().plus(call.delay().dividedBy(10)).toMillis(),
+                current.toMillis() * (hasProvedShort ? GROWTH_FACTOR : 1));
+        Duration time = MARGIN.plusMillis(Math.min(neededMs, timing.lateWindow().toMillis()));
+        if (!run.isSettled() || time.compareTo(current) <= 0) {
+            endlessCalls.add(call.callName());
+            notices.add(
+                    RunNotes.GAP_PREFIX + "the calls " + call.callName()
+                            + " go on after the timeout_ms of their request, and"
+                            + " then get no faults; raise timeout_ms or, if they are a poll, send them without the request's trace context");
+            return;
+        }
+        extensionsByRequest
+                .computeIfAbsent(BaselineRecorder.removeFaults(experiment), key -> new ArrayList<>())
+                .add(new Extension(experiment.faults(), time));
+        failures.explainByLateWork(experiment);
+        Set<String> coveredNames = callNamesByPass.get(experiment);
+        if (coveredNames != null && !coveredNames.contains(call.callName())) {
+            invalidations.invalidateAnswers(call.callName() + " came late after a run of [" + experiment.faults()
+                    + "], which had passed without it");
+        }
     }
 
-    private static Set<String> collectServices(FaultSet faults) {
-        return faults.faults().stream().map(Fault::getRealService).collect(Collectors.toSet());
+    /** Returns whether the verdict already says that no wait can include the calls named {@code callName}. */
+    synchronized boolean isEndless(String callName) {
+        return endlessCalls.contains(callName);
+    }
+
+    /** Records the final pass of {@code experiment}. From now on a late call invalidates it, unless it is among {@code coveredNames}. */
+    synchronized void addPass(Experiment experiment, Set<String> coveredNames) {
+        callNamesByPass.putIfAbsent(experiment, coveredNames);
+    }
+
+    synchronized boolean hasPassed(Experiment experiment) {
+        return callNamesByPass.containsKey(experiment);
+    }
+
+    /** Records that a new search begins, which has no answers. */
+    synchronized void clearPasses() {
+        callNamesByPass.clear();
     }
 }

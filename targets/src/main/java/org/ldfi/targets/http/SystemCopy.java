@@ -2,10 +2,10 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,13 @@ final class SystemCopy implements AutoCloseable {
     private final IdleWatch idleWatch = new IdleWatch(registry);
     private final CopyTimes times = new CopyTimes();
     private final Deployment deployment;
+
+    /** Held while the system's own {@code start} command may have services running. */
+    private final MachineLock startLock;
+
+    private volatile boolean holdsStartLock;
     private final SystemProcesses processes;
-    private final Map<String, ProcessLifetime> lifetimesByInstance = new ConcurrentHashMap<>();
+
     private final AtomicBoolean hasStarted = new AtomicBoolean();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private DirectoryState scratchAtStart = new DirectoryState(Map.of());
@@ -39,12 +44,14 @@ final class SystemCopy implements AutoCloseable {
     private boolean needsPrepare;
     private volatile boolean isHealthy;
     private volatile boolean isUnused;
-    private volatile RunExecutor.@Nullable PassedCheck passedCheck;
+    private volatile long readyNanos;
+    private volatile CheckRunner.@Nullable Check passedCheck;
 
     /** Reserves the ports. {@code needsPrepare} says whether the first start must run the {@code prepare} command. */
     SystemCopy(ServicesFile file, CallNames names, HttpClient client, boolean needsPrepare) throws IOException {
         this.file = file;
         this.names = names;
+        this.startLock = new MachineLock(file, "start");
         this.needsPrepare = needsPrepare;
         try {
             this.deployment = Deployment.create(file, ports);
@@ -65,28 +72,28 @@ final class SystemCopy implements AutoCloseable {
         List<Instance> restarted = listRestartableInstances();
         if (!isUnused || !isHealthy) {
             isHealthy = false;
-            endLifetimes(restarted);
+
             if (hasProxies) {
                 processes.stopSystem();
                 processes.awaitClosedPorts(restarted);
-            } else {
-                processes.findListeningInstances(restarted).stream()
-                        .filter(instance -> instance.service().start() == null)
-                        .forEach(instance ->
-                                file.externalServices().add(instance.service().name()));
-                restarted = listRestartableInstances();
             }
             if (needsPrepare) {
                 processes.runCommand("prepare", file.commands().prepare());
                 needsPrepare = !readScratch().isEmpty();
             }
             String earlierBuildId = hasProxies ? null : processes.findBuildIdBeforeStart();
-            startProxies();
+            registry.recordSystemStart();
+            if (!hasProxies) {
+                startProxies();
+                findExternalServices();
+                restarted = listRestartableInstances();
+            }
             startInstances(deployment.instances(), true);
             if (earlierBuildId != null && !earlierBuildId.equals(processes.readBuildId())) {
                 // The processes may be of either build.
                 return restartSystem();
             }
+            readyNanos = System.nanoTime();
             scratchAtStart = readScratch();
             isUnused = true;
         }
@@ -112,7 +119,7 @@ final class SystemCopy implements AutoCloseable {
             return restartSystem();
         }
         isHealthy = false;
-        endLifetimes(instances);
+
         processes.stopInstances(instances);
         processes.awaitClosedPorts(instances);
         startInstances(instances, false);
@@ -151,31 +158,28 @@ final class SystemCopy implements AutoCloseable {
         idleWatch.endActivity();
     }
 
+    /** Forgets the calls and commands that have arrived between runs. */
+    void discardIdleMessages() {
+        idleWatch.pollCalls();
+        registry.pollIdleCommands();
+    }
+
     /** Returns the calls without a trace context that have arrived between runs since the last poll. */
     Set<String> pollIdleCalls() {
         return idleWatch.pollCalls();
     }
 
-    /** Returns the current life of each instance. */
-    Map<String, ProcessLifetime> getLifetimes() {
-        return Map.copyOf(lifetimesByInstance);
-    }
-
-    /** Returns whether a process of this copy has exited since its latest run, and then requests a restart. */
-    boolean pollExit() throws IOException {
-        boolean hasExited = isHealthy && processes.findProcessFailure() != null;
-        if (hasExited) {
-            markUnhealthy();
-        }
-        return hasExited;
+    /** Returns the time since the whole system became ready. */
+    Duration getAge() {
+        return Duration.ofNanos(System.nanoTime() - readyNanos);
     }
 
     /** Returns the check of the latest run, or null if that run failed. */
-    RunExecutor.@Nullable PassedCheck getPassedCheck() {
+    CheckRunner.@Nullable Check getPassedCheck() {
         return passedCheck;
     }
 
-    void setPassedCheck(RunExecutor.@Nullable PassedCheck check) {
+    void setPassedCheck(CheckRunner.@Nullable Check check) {
         passedCheck = check;
     }
 
@@ -210,20 +214,27 @@ final class SystemCopy implements AutoCloseable {
                 .toList();
     }
 
-    private void endLifetimes(List<Instance> instances) {
-        for (Instance instance : instances) {
-            ProcessLifetime lifetime = lifetimesByInstance.get(instance.name());
-            if (lifetime != null) {
-                lifetime.markEnded();
-                lifetimesByInstance.remove(instance.name());
-            }
+    /** Records the services that listen before the first start, unless {@code stop} ends them: a killed ldfi leaves such services. */
+    private void findExternalServices() throws IOException, InterruptedException {
+        List<Instance> listening = processes.findListeningInstances(listRestartableInstances().stream()
+                .filter(instance -> instance.service().start() == null)
+                .toList());
+        holdsStartLock = file.commands().start() != null && startLock.tryLock();
+        if (!listening.isEmpty() && !holdsStartLock) {
+            throw new InputException(file.sourceName() + ": another campaign on this machine is running "
+                    + listening.get(0).name() + " at " + listening.get(0).getUpstreamUrl() + "; wait for its end");
         }
+        if (!listening.isEmpty() && file.commands().stop() != null) {
+            listening = processes.stopEarlierSystem(listening);
+        }
+        listening.forEach(
+                instance -> file.externalServices().add(instance.service().name()));
     }
 
     private void startInstances(List<Instance> instances, boolean isWholeSystem)
             throws IOException, InterruptedException {
         for (Instance instance : instances) {
-            lifetimesByInstance.computeIfAbsent(instance.name(), name -> new ProcessLifetime());
+
             if (file.canRestart(instance.service())) {
                 setListening(instance, false);
             }
@@ -236,6 +247,7 @@ final class SystemCopy implements AutoCloseable {
             times.addStart(System.nanoTime() - startNanos);
             idleWatch.endActivity();
         }
+        discardIdleMessages();
         hasStarted.set(true);
         isHealthy = true;
     }
@@ -247,7 +259,7 @@ final class SystemCopy implements AutoCloseable {
     }
 
     private void startProxies() {
-        for (Instance instance : hasProxies ? List.<Instance>of() : deployment.instances()) {
+        for (Instance instance : deployment.instances()) {
             ProxyRules rules = instance.service().proxyRules();
             if (rules == null) {
                 continue;
@@ -286,8 +298,11 @@ final class SystemCopy implements AutoCloseable {
         if (isClosed.getAndSet(true)) {
             return;
         }
-        lifetimesByInstance.values().forEach(ProcessLifetime::markEnded);
+
         processes.close();
+        if (holdsStartLock) {
+            startLock.releaseLock();
+        }
         proxies.close();
         ports.close();
     }

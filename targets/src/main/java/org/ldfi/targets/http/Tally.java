@@ -1,16 +1,19 @@
 package org.ldfi.targets.http;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
-import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RepeatPolicy.Decision;
 import org.ldfi.targets.http.RepeatPolicy.Plan;
 import org.ldfi.targets.http.RunClassifier.Sample;
 
 /** The runs of one experiment so far: it has each classified, logs the failures, and asks the {@link RepeatPolicy} for a decision. */
 final class Tally {
+    /** Slower runs would not reach {@link RepeatPolicy#DETECTION_PASS_COUNT} within {@link RepeatPolicy#TIME_LIMIT}. */
+    private static final Duration MAX_QUICK_RUN_TIME = Duration.ofSeconds(1);
+
     private final TestBed bed;
     private final Baseline baseline;
     private final ReplicaRouting routing;
@@ -20,21 +23,15 @@ final class Tally {
     private final int passCount;
     private @Nullable Decision decision;
     private int roundCount;
+    private long firstRoundEndNanos;
 
-    /** The experiment passes after {@code passCount} passes, unless its routing or a failure needs more. */
-    Tally(
-            TestBed bed,
-            Knowledge knowledge,
-            Baseline baseline,
-            Experiment experiment,
-            int passCount,
-            int earlierFailureCount,
-            boolean hasVoidFailure) {
-        this.bed = bed;
+    /** The experiment passes after {@code passCount} passes, unless its routing, a failure or its quick runs ask for more. */
+    Tally(Trial trial, Baseline baseline, int passCount, int earlierFailureCount, boolean hasVoidFailure) {
+        this.bed = trial.bed();
         this.baseline = baseline;
-        this.routing = knowledge.routing;
-        this.experiment = experiment;
-        this.classifier = new RunClassifier(knowledge.findExpectedFaults(experiment));
+        this.routing = trial.knowledge().routing;
+        this.experiment = trial.experiment();
+        this.classifier = new RunClassifier(trial.knowledge().findExpectedFaults(experiment));
         this.policy = new RepeatPolicy(System::nanoTime, earlierFailureCount, hasVoidFailure);
         this.passCount = passCount;
     }
@@ -47,25 +44,9 @@ final class Tally {
         return sample;
     }
 
-    /**
-     * Records that the latest run failed on used processes although requests without faults pass there. Such a state is part of normal
-     * operation, as a full batch or an expired token is, so passes on new processes do not refute the failure.
-     */
-    void addStateFailure(Failure failure) {
-        policy.addEarlierFailure();
-        bed.failures.addFailure(
-                experiment,
-                new Failure(
-                        failure.result(),
-                        failure.reason() + ", after earlier requests",
-                        failure.remedy(),
-                        failure.responseFailure()),
-                null);
-    }
-
     /** Records that every phase has had its run. */
     void endRound() {
-        roundCount++;
+        firstRoundEndNanos = roundCount++ == 0 ? System.nanoTime() : firstRoundEndNanos;
         routing.learnRouting(bed.file, baseline, listSamples());
         decision = decision == null ? policy.decideAfterRound(createPlan()) : decision;
     }
@@ -89,8 +70,13 @@ final class Tally {
 
     private Plan createPlan() {
         List<Observation> runs = listSamples().stream().map(Sample::run).toList();
+        boolean isQuick = bed.file.repeatCount() > 1
+                && runs.stream().anyMatch(run -> run.entry().endNanos() < MAX_QUICK_RUN_TIME.toNanos())
+                && (roundCount == 0 || System.nanoTime() - firstRoundEndNanos < RepeatPolicy.TIME_LIMIT.toNanos());
         return new Plan(
-                Math.max(passCount, routing.countRequiredPasses(bed.file, baseline, experiment.faults(), runs)),
+                Math.max(
+                        Math.max(passCount, isQuick ? RepeatPolicy.DETECTION_PASS_COUNT : 0),
+                        routing.countRequiredPasses(bed.file, baseline, experiment.faults(), runs)),
                 bed.file.repeatCount(),
                 routing.hasRoutedCrash(bed.file, baseline, experiment.faults()));
     }

@@ -2,36 +2,47 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import org.ldfi.model.FaultSet;
-import org.ldfi.targets.http.proxy.Run;
-import org.ldfi.targets.http.proxy.RunPlan;
+import org.ldfi.model.RunNotes;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 
 /**
- * Tells apart the calls that carry no run's trace context. A <em>background</em> call, such as a poll, also arrives
- * while a system that has just started serves no request, and is disregarded. Any other was caused by a request whose
- * context was lost. Thread-safe.
+ * Tells apart the calls that carry no run's trace context, by watching a new system that serves no request. If that keeps
+ * making a call, it is a <em>background</em> call, such as a poll, and is disregarded. If it makes the call and then stops, the
+ * call belongs to the start, and runs wait for it. Any other was caused by a request whose context was lost. Thread-safe.
  */
 final class UntracedCalls {
-    /** Long enough for frequent polls. A slower one is recognised when it arrives outside a run with faults. */
-    static final Duration SHORT_WATCH_TIME = Duration.ofSeconds(3);
+    /** Long enough for frequent polls. */
+    private static final Duration MIN_WATCH_TIME = Duration.ofSeconds(3);
 
-    private static final long POLL_INTERVAL_MS = 100;
+    /** A run that holds its faults, with the watch that follows it, ends within this many windows of a start. */
+    private static final int MAX_WINDOW_COUNT = 3;
+
+    /** Covers the variation in the time of a start's last call. */
+    private static final Duration START_MARGIN = Duration.ofSeconds(1);
 
     /** For each call that is not background, how long an idle system was watched for it. */
     private final Map<String, Duration> watchTimesByCall = new HashMap<>();
 
     private final Set<String> backgroundCalls = new HashSet<>();
     private final Invalidations invalidations;
+    private final FailureLog failures;
+    private final Set<String> notices;
+    private final Duration window;
+    private Duration startTime = Duration.ZERO;
 
-    UntracedCalls(Invalidations invalidations) {
+    UntracedCalls(Invalidations invalidations, FailureLog failures, Set<String> notices, Duration window) {
         this.invalidations = invalidations;
+        this.failures = failures;
+        this.notices = notices;
+        this.window = window;
     }
 
     synchronized List<String> listBackgroundCalls() {
@@ -42,38 +53,86 @@ final class UntracedCalls {
         return names.stream().filter(name -> !backgroundCalls.contains(name)).toList();
     }
 
-    /** Returns the calls that are not known to be background, and were watched for less than {@code watchTime}. */
-    synchronized List<String> findUnclassifiedCalls(Collection<String> names, Duration watchTime) {
+    /** Returns how long after its instances are ready a system has made the calls of its start. */
+    synchronized Duration getStartTime() {
+        return startTime;
+    }
+
+    /**
+     * Returns the calls of {@code names} that a request has caused. The lease on {@code copy} must be exclusive.
+     *
+     * @throws DisturbedRunException if {@code copy} had to restart to show that
+     */
+    List<String> findCausedCalls(SystemCopy copy, Collection<String> names)
+            throws DisturbedRunException, IOException, InterruptedException {
+        // An idle system that makes such a call at all makes it at about the same age.
+        Duration age = Collections.min(List.of(copy.getAge(), window.multipliedBy(MAX_WINDOW_COUNT)));
+        List<String> unclassifiedCalls = findUnclassifiedCalls(names, age);
+        if (!unclassifiedCalls.isEmpty()) {
+            classifyCalls(
+                    copy, unclassifiedCalls, Collections.max(List.of(MIN_WATCH_TIME, age.plus(age.dividedBy(2)))));
+            throw new DisturbedRunException();
+        }
+        return removeBackgroundCalls(names);
+    }
+
+    private synchronized List<String> findUnclassifiedCalls(Collection<String> names, Duration age) {
         return removeBackgroundCalls(names).stream()
                 .filter(name -> !watchTimesByCall.containsKey(name)
-                        || watchTimesByCall.get(name).compareTo(watchTime) < 0)
+                        || watchTimesByCall.get(name).compareTo(age) < 0)
                 .toList();
     }
 
     /** Restarts {@code copy}, which ends the work of earlier runs, and watches whether it makes the calls on its own. */
-    void classifyCalls(SystemCopy copy, List<String> names, Duration watchTime)
+    private void classifyCalls(SystemCopy copy, List<String> names, Duration firstCallTimeout)
             throws IOException, InterruptedException {
         copy.restartSystem();
-        Run emptyRun = copy.getRegistry().beginRun(new RunPlan(FaultSet.EMPTY, true));
-        try {
-            long endNanos = System.nanoTime() + watchTime.toNanos();
-            while (!removeBackgroundCalls(names).isEmpty() && endNanos - System.nanoTime() > 0) {
-                TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MS);
-                addBackgroundCalls(emptyRun.getRecord().getUntracedCalls());
+        Map<String, List<Duration>> arrivalTimesByCall = new HashMap<>();
+        long startNanos = System.nanoTime();
+        Duration watchTime = firstCallTimeout;
+        for (Duration elapsed = Duration.ZERO;
+                !removeBackgroundCalls(names).isEmpty() && elapsed.compareTo(watchTime) < 0; ) {
+            Thread.sleep(Trial.POLL_INTERVAL.toMillis());
+            elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            for (String name : copy.pollIdleCalls()) {
+                List<Duration> times = arrivalTimesByCall.computeIfAbsent(name, key -> new ArrayList<>());
+                times.add(elapsed);
+                if (times.size() >= RepeatPolicy.MAJORITY_RUN_COUNT
+                        && elapsed.minus(times.get(0)).compareTo(MIN_WATCH_TIME) >= 0) {
+                    addBackgroundCall(name);
+                }
+                if (names.contains(name)) {
+                    watchTime = Collections.max(List.of(window, firstCallTimeout.multipliedBy(2)));
+                }
             }
-        } finally {
-            copy.getRegistry().removeRun(emptyRun);
         }
-        synchronized (this) {
-            names.forEach(name -> watchTimesByCall.put(name, watchTime));
+        for (String name : removeBackgroundCalls(names)) {
+            addWatchedCall(name, arrivalTimesByCall.getOrDefault(name, List.of()), watchTime);
         }
     }
 
-    private synchronized void addBackgroundCalls(Set<String> names) {
-        for (String name : names) {
-            if (backgroundCalls.add(name) && watchTimesByCall.containsKey(name)) {
-                invalidations.invalidateAnswers("the call " + name + " proved to be background traffic");
+    private synchronized void addWatchedCall(String name, List<Duration> arrivalTimes, Duration watchTime) {
+        if (!arrivalTimes.isEmpty()) {
+            Duration lastTime = arrivalTimes.get(arrivalTimes.size() - 1);
+            Duration period = lastTime.minus(arrivalTimes.get(0)).dividedBy(Math.max(1, arrivalTimes.size() - 1));
+            if (!period.isZero() && lastTime.plus(period.multipliedBy(2)).compareTo(watchTime) > 0) {
+                addBackgroundCall(name);
+                return;
             }
+            if (lastTime.compareTo(startTime) > 0) {
+                startTime = lastTime.plus(START_MARGIN);
+                invalidations.invalidateTrials();
+            }
+            notices.add(RunNotes.UNTESTED_PREFIX + "the call " + name
+                    + " that follows each start (runs waited for it; list its path under 'ignore' to save that time)");
+        }
+        watchTimesByCall.merge(name, watchTime, (earlier, later) -> Collections.max(List.of(earlier, later)));
+    }
+
+    private synchronized void addBackgroundCall(String name) {
+        if (backgroundCalls.add(name) && watchTimesByCall.containsKey(name)) {
+            failures.explainByBackgroundCall(name);
+            invalidations.invalidateAnswers("the call " + name + " proved to be background traffic");
         }
     }
 }

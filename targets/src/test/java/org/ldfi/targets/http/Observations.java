@@ -1,7 +1,6 @@
 package org.ldfi.targets.http;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
@@ -23,8 +22,6 @@ final class Observations {
                 firedFaults,
                 null,
                 false,
-                List.of(),
-                Map.of(),
-                0);
+                List.of());
     }
 }

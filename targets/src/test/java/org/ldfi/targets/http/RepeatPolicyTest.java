@@ -3,7 +3,6 @@ package org.ldfi.targets.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -50,8 +49,8 @@ class RepeatPolicyTest {
             a failure that counts is never outvoted                  | F p2           | 0 | flaky
             a second void failure starts the refutation again        | S p43 S p44    | 0 | pass
             both phases vary                                         | Fp pF pp       | 0 | flaky
-            a void failure is refuted by fewer passes in that time   | T p6           | 5 | pass
-            a void failure still needs five passes                   | U p5           | 60 | pass
+            a void failure of slow runs needs all passes             | T p44          | 5 | pass
+            so does a failure on used processes                      | U p44          | 60 | pass
             a void failure of quick runs needs all passes            | S p44          | 0 | pass
             a failure on used processes comes again on new ones      | U F2           | 0 | failure
             a pass on used processes does not count                  | u2 p2          | 0 | pass
@@ -69,6 +68,7 @@ class RepeatPolicyTest {
             a fault that never fires gives no pass                   | v44            | 0 | flaky
             slow void runs end sooner                                | v12            | 5 | flaky
             void failures that keep coming give no pass              | Upp75          | 0 | flaky
+            slow ones end sooner                                     | p T p9 T p9 T  | 9 | flaky
             """)
     void theLastRoundOfAScriptDecides(String rule, String script, int runSeconds, String expectedOutcome) {
         assertThat(runScript(script, runSeconds, PLAN, createPolicy(0))).isEqualTo(expectedOutcome);
@@ -171,8 +171,6 @@ class RepeatPolicyTest {
                 "vV".indexOf(letter) >= 0 ? FaultSet.EMPTY : FAULTS,
                 "tT".indexOf(letter) >= 0 ? "other.get@1" : null,
                 "sSCH".indexOf(letter) >= 0,
-                List.of(),
-                Map.of(),
-                0);
+                List.of());
     }
 }

@@ -1,0 +1,265 @@
+package org.ldfi.targets.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.TargetSpec;
+
+/**
+ * What a pass needs, in single experiments on the processes of {@code verdicts.py}. The requests have a plan, {@code a} or {@code b}, and
+ * each experiment is for plan {@code b} unless it says otherwise.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class PassEvidenceIT extends CampaignTestBase {
+    private static final String ERROR = "error:store.get.item@1";
+    private static final String KEYED_CHECK =
+            "expect: {command: 'echo violated; test ! -e $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID'}\n";
+    private static final String ONE_RUN = "repeats: 1\n";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            lasting_exception              | VIOLATION        | a later request without faults fails: the connection closed
+            failing_next_request           | VIOLATION        | a later request without faults fails: the response has status 500
+            late_outage                    | VIOLATION        | a later request without faults fails: the response has status 500
+            late_untraced_call             | MISSING_EVIDENCE | without the request's trace context: backup.get.item
+            untraced_fallback --start-call | MISSING_EVIDENCE | without the request's trace context: backup.get.item
+            """)
+    void whatFollowsAPassingResponseFailsTheSet(String role, Outcome expectedOutcome, String expectedReason)
+            throws Exception {
+        assertFailure(judgeFaults(formatFile(role, ONE_RUN), ERROR), expectedOutcome, expectedReason);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"untraced_fallback --start-call --fixed, 1", "late_repair, 1", "retry_budget, 2", "rate_limit, 2"})
+    void aFailureThatOtherRunsExplainLeavesAPass(String role, int repeatCount) throws Exception {
+        Judgement judgement = judgeFaults(formatFile(role, KEYED_CHECK + "repeats: " + repeatCount), ERROR);
+
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+    }
+
+    @Test
+    void aHeartbeatThatIsSlowerThanAFrequentPollIsBackgroundTraffic() throws Exception {
+        String text = formatFile("untraced_fallback --fixed --heartbeat", "repeats: 25")
+                .replace("late_window_ms: 2000", "late_window_ms: 3000");
+
+        Judgement judgement = judgeFaults(text, ERROR);
+
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+    }
+
+    @Test
+    void withMayFailTheNextRequestMayFailCleanly() throws Exception {
+        String text = formatFile("failing_next_request", ONE_RUN + "expect: {may_fail: true, command: 'true'}")
+                .replace("late_window_ms: 2000", "late_window_ms: 0");
+
+        assertThat(judgeFaults(text, ERROR).outcome()).isEqualTo(Outcome.PASS);
+    }
+
+    @Test
+    void aCheckWithoutARunIdAlsoFailsALaterRequest() throws Exception {
+        String text = formatFile("later_violation", ONE_RUN + KEYED_CHECK.replace("$LDFI_RUN_ID", "violation"));
+
+        assertFailure(judgeFaults(text.replace("${run_id}", ""), ERROR), Outcome.VIOLATION, "violated");
+    }
+
+    @Test
+    void aLateCheckWithAnotherExitCodeIsMissingEvidence() throws Exception {
+        String text = formatFile("late_violation", ONE_RUN + KEYED_CHECK.replace("_ID'", "_ID || exit 22'"));
+
+        assertFailure(judgeFaults(text, ERROR), Outcome.MISSING_EVIDENCE, "exited with code 22");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"exit_on_reconnect, exited with code 1", "dropped_buffer, violated"})
+    void aCrashIsWatchedWhileItLastsAndAfterItsEnd(String role, String expectedReason) throws Exception {
+        String text = formatFile(role, ONE_RUN + KEYED_CHECK)
+                .replace(
+                        formatService("store", "leaf", 1),
+                        "  store: {start: 'exec redis-server --bind 127.0.0.1 --port $PORT --save \"\"', protocol: tcp}\n");
+
+        assertFailure(judgeFaults(text, "crash:store.0"), Outcome.VIOLATION, expectedReason);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cold_plan, status 500", "late_violation, violated"})
+    void thePassOfOneRequestDoesNotStandInForAnother(String role, String expectedReason) throws Exception {
+        try (TargetFactory factory = createFactory(formatFile(role, ONE_RUN + KEYED_CHECK))) {
+            assertThat(judgePlan(factory, "a", ERROR).outcome()).isEqualTo(Outcome.PASS);
+
+            assertFailure(judgePlan(factory, "b", ERROR), Outcome.VIOLATION, expectedReason);
+        }
+    }
+
+    @Test
+    void aPinnedRequestDoesNotHideTheReplicasOfAnother() throws Exception {
+        String text = formatFile("pinned_plan", "")
+                .replace(formatService("store", "leaf", 1), formatService("store", "leaf", 5));
+        try (TargetFactory factory = createFactory(text)) {
+            judgePlan(factory, "a");
+
+            assertThat(factory.openTarget().run(createExperiment("b")).notes().otherPoints())
+                    .contains(Fault.parse("crash:store.4"));
+        }
+    }
+
+    @Test
+    void aFaultThatBreaksOnlyAnotherRequestFails() throws Exception {
+        try (TargetFactory factory =
+                createFactory(formatFile("poisoned_cache", ONE_RUN + "requests: [{plan: a}, {plan: b}]"))) {
+            assertFailure(judgePlan(factory, "a", ERROR), Outcome.VIOLATION, "a later request without faults fails");
+        }
+    }
+
+    @Test
+    void aPartialRestartAlsoClearsAScratchFileThatIsNamedLikeALog() throws Exception {
+        String backup = formatService("backup", "leaf", 1);
+        String text = formatFile("log_file_cache", ONE_RUN)
+                .replace(backup, backup.replace("replicas:", "stateless: true, replicas:"));
+
+        assertFailure(
+                judgeFaults(text.replace("late_window_ms: 2000", "late_window_ms: 0"), ERROR),
+                Outcome.VIOLATION,
+                "status 500");
+    }
+
+    @Test
+    void aPairThatFailsOneRunInTenIsFlaky() throws Exception {
+        assertThat(judgeFaults(formatFile("rare_pair", ""), ERROR, "error:backup.get.item@1")
+                        .reason())
+                .startsWith("flaky");
+    }
+
+    @Test
+    void theCrashOfAReplicaThatThisCopyDoesNotCallIsNoPass() throws Exception {
+        String text = formatFile("retry_budget", ONE_RUN)
+                .replace(formatService("store", "leaf", 1), formatService("store", "leaf", 2));
+
+        assertThat(judgeFaults(text, "crash:store.1").reason()).contains("crash:store.1 did not fire");
+    }
+
+    @Test
+    void anIdThatTheCheckPrintsIsNoPartOfTheReason() throws Exception {
+        String check =
+                "expect: {command: 'echo order $(echo $LDFI_RUN_ID | tr -d -) has 2 charges; test -z \"$LDFI_FAULTS\"'}";
+
+        assertThat(judgeFaults(formatFile("retry_budget", check), ERROR).reason())
+                .isEqualTo("order _ has 2 charges");
+    }
+
+    @Test
+    void twoWorkersTakeTurnsOnServicesThatShareState() throws Exception {
+        Path runsFile = directory.resolve("runs");
+        String text = formatFile(
+                        "untraced_fallback --fixed",
+                        ONE_RUN
+                                + "reset: 'mkdir %s || touch %1$s.overlaps; sleep 0.3; rm -rf %1$s'"
+                                        .formatted(runsFile))
+                .replace("late_window_ms: 2000", "late_window_ms: 0");
+        Callable<Judgement> worker = () -> judgeFaults(text, ERROR);
+        ExecutorService executor = Executors.newCachedThreadPool();
+        try {
+            for (Future<Judgement> judgement : executor.invokeAll(List.of(worker, worker))) {
+                assertThat(judgement.get().outcome()).isEqualTo(Outcome.PASS);
+            }
+        } finally {
+            executor.shutdownNow();
+        }
+
+        assertThat(directory.resolve("runs.overlaps")).doesNotExist();
+    }
+
+    @Test
+    void servicesThatAKilledWorkerLeftRunningAreStoppedAndRestarted() throws Exception {
+        String front = formatService("front", "cold_plan", 1)
+                .replace("systems.py", "verdicts.py")
+                .replace(" -S ", " -SB ");
+        String start = front.substring(front.indexOf('\'') + 1, front.lastIndexOf('\''));
+        try (PortReservations ports = new PortReservations()) {
+            int port = ports.reservePort().getPort();
+            Process leftover = new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            "export PORT=" + port + " LDFI_INSTANCE=front.0 LDFI_SCRATCH_DIRECTORY=" + directory + "; "
+                                    + start)
+                    .start();
+            try {
+                Awaitility.await()
+                        .atMost(FakeServices.LONG_TIMEOUT)
+                        .ignoreExceptions()
+                        .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+                Path pidFile = Files.writeString(directory.resolve("pid"), Long.toString(leftover.pid()));
+                String text = formatFile(
+                                "cold_plan",
+                                ONE_RUN
+                                        + "start: 'export PORT=%d LDFI_INSTANCE=front.0; %s'\nstop: 'test ! -e %3$s || { kill $(cat %3$s); rm %3$s; }'"
+                                                .formatted(port, start, pidFile))
+                        .replace(front, "  front: {instances: [{upstream: " + port + "}]}\n");
+
+                assertFailure(judgeFaults(text, ERROR), Outcome.VIOLATION, "status 500");
+            } finally {
+                leftover.destroyForcibly();
+            }
+        }
+    }
+
+    private static void assertFailure(Judgement judgement, Outcome expectedOutcome, String expectedReason) {
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(expectedOutcome);
+        assertThat(judgement.reason()).contains(expectedReason).doesNotStartWith("flaky");
+    }
+
+    /** Returns a services file with one copy, whose entry service has {@code role}. */
+    private String formatFile(String role, String settings) throws IOException {
+        Path file = writeServices(formatService("front", role, 1)
+                        .replace("systems.py", "verdicts.py")
+                        .replace(" -S ", " -SB ")
+                + formatService("store", "leaf", 1) + formatService("backup", "leaf", 1) + "copies: 1\n" + settings);
+        return Files.readString(file).replace("${run_id}", "${run_id}_${request.plan}");
+    }
+
+    private TargetFactory createFactory(String text) {
+        return new TargetSpec.HttpServices(
+                        "services.yaml", text, directory.resolve("system").toString())
+                .createFactory();
+    }
+
+    private Judgement judgeFaults(String text, String... faults) throws TargetException {
+        try (TargetFactory factory = createFactory(text)) {
+            return judgePlan(factory, "b", faults);
+        }
+    }
+
+    private static Judgement judgePlan(TargetFactory factory, String plan, String... faults) throws TargetException {
+        Experiment experiment = createExperiment(plan, faults);
+        return EvidenceChecker.checkEvidence(experiment, factory.openTarget().run(experiment))
+                .judgement();
+    }
+
+    private static Experiment createExperiment(String plan, String... faults) {
+        return new Experiment(1, new Request(Map.of("plan", plan)), FaultSet.parse(List.of(faults)));
+    }
+}

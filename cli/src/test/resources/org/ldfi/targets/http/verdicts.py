@@ -1,0 +1,183 @@
+"""Entry services that show their outcome only after the response, or only on a new process. Usage: as systems.py."""
+import os
+import socket
+import sys
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from systems import STORE_URLS, Request, call, counter, increment_key, server, state
+
+SCRATCH_DIRECTORY = Path(os.environ["LDFI_SCRATCH_DIRECTORY"])
+LATE_SECONDS = 0.7
+
+
+def call_store(request: Request) -> bool:
+    with suppress(OSError):
+        return call(STORE_URLS[0] + "/item", request.context) == 200
+    return False
+
+
+def call_backup(context: dict[str, str]) -> None:
+    with suppress(OSError):
+        call(os.environ["BACKUP_URL"] + "/item", context)
+
+
+def can_connect() -> bool:
+    host, port = os.environ["STORE_0_ADDRESS"].split(":")
+    with suppress(OSError), socket.create_connection((host, int(port))):
+        return True
+    return False
+
+
+def mark_violation(name: str = "violation") -> None:
+    (SCRATCH_DIRECTORY / name).touch()
+
+
+def serve_later_violation(request: Request) -> int:
+    """A failed call violates the check, except in the first request."""
+    is_first_request = next(counter) == 0
+    if not call_store(request) and not is_first_request:
+        mark_violation()
+    return 200
+
+
+def serve_lasting_exception(request: Request) -> int:
+    if state.get("is_broken"):
+        raise RuntimeError("closes the connection")
+    state["is_broken"] = not call_store(request)
+    return 200
+
+
+def serve_failing_next_request(request: Request) -> int:
+    if state.pop("is_broken", False):
+        return 500
+    state["is_broken"] = not call_store(request)
+    return 200
+
+
+def serve_late_outage(request: Request) -> int:
+    """Fails every request for good once it has been idle after a failed call."""
+    if time.monotonic() > state.get("outage_time", float("inf")):
+        return 500
+    if not call_store(request) or "outage_time" in state:
+        state["outage_time"] = time.monotonic() + 1.5
+    return 200
+
+
+def serve_late_violation(request: Request) -> int:
+    """The id ends with the request's plan. A failed call violates the check later, unless the plan is `a`."""
+    run_id, plan = request.query.split("_")
+    if not call_store(request) and plan != "a":
+        threading.Timer(LATE_SECONDS, mark_violation, [run_id]).start()
+    return 200
+
+
+def serve_late_repair(request: Request) -> int:
+    if not call_store(request):
+        path = SCRATCH_DIRECTORY / request.query.split("_")[0]
+        path.touch()
+        threading.Timer(LATE_SECONDS, path.unlink).start()
+    return 200
+
+
+def serve_late_untraced_call(request: Request) -> int:
+    """Each failed call postpones the late one, so it never arrives during a run."""
+    def call_if_due() -> None:
+        if time.monotonic() >= state["due_time"]:
+            call_backup({})
+
+    if not call_store(request) or "due_time" in state:
+        state["due_time"] = time.monotonic() + LATE_SECONDS
+        threading.Timer(LATE_SECONDS, call_if_due).start()
+    return 200
+
+
+def serve_untraced_fallback(request: Request) -> int:
+    if not call_store(request):
+        call_backup(request.context if "--fixed" in sys.argv else {})
+    return 200
+
+
+def serve_exit_on_reconnect(request: Request) -> int:
+    def reconnect() -> None:
+        time.sleep(LATE_SECONDS)
+        while not can_connect():
+            time.sleep(0.1)
+        os._exit(1)
+
+    if not increment_key("visits"):
+        threading.Thread(target=reconnect).start()
+    return 200
+
+
+def serve_dropped_buffer(request: Request) -> int:
+    """Gives up on a write that is still refused after some time."""
+    def retry_write() -> None:
+        if not can_connect():
+            mark_violation(request.query.split("_")[0])
+
+    if not increment_key("visits"):
+        threading.Timer(LATE_SECONDS, retry_write).start()
+    return 200
+
+
+def serve_cold_plan(request: Request) -> int:
+    """Plan `b` needs the value that an earlier request has cached."""
+    state["has_item"] = call_store(request) or state.get("has_item", False)
+    return 200 if state["has_item"] or request.query.endswith("_a") else 500
+
+
+def serve_log_file_cache(request: Request) -> int:
+    if call_store(request):
+        (SCRATCH_DIRECTORY / "items.log").touch()
+    return 200 if (SCRATCH_DIRECTORY / "items.log").exists() else 500
+
+
+def serve_poisoned_cache(request: Request) -> int:
+    """A failed call of plan `a` caches a value that only plan `b` cannot use."""
+    if request.query.endswith("_b"):
+        return 500 if state.get("is_poisoned") else 200
+    state["is_poisoned"] = not call_store(request) or state.get("is_poisoned", False)
+    return 200
+
+
+def serve_pinned_plan(request: Request) -> int:
+    """Plan `a` keeps to one replica, and plan `b` rotates. Only a failure of the last replica is not handled."""
+    index = 0 if request.query.endswith("_a") else next(counter) % len(STORE_URLS)
+    with suppress(OSError):
+        return call(STORE_URLS[index] + "/item", request.context)
+    return 500 if index == len(STORE_URLS) - 1 else 200
+
+
+def serve_retry_budget(request: Request) -> int:
+    """Handles three failed calls in its life."""
+    return 200 if call_store(request) or next(counter) < 3 else 500
+
+
+def serve_rate_limit(request: Request) -> int:
+    call_store(request)
+    return 200 if next(counter) < 12 else 429
+
+
+def serve_rare_pair(request: Request) -> int:
+    """Fails every tenth run in which both calls fail. The count is in a file that no restart removes."""
+    with suppress(OSError):
+        return 200 if call_store(request) else call(os.environ["BACKUP_URL"] + "/item", request.context)
+    with Path(os.environ["COUNT_FILE"]).open("a") as file:
+        file.write("x")
+        return 500 if file.tell() % 10 == 0 else 200
+
+
+def send_heartbeats() -> None:
+    while True:
+        time.sleep(4)
+        call_backup({})
+
+
+if "--start-call" in sys.argv:
+    threading.Timer(1.5, call_backup, [{}]).start()
+if "--heartbeat" in sys.argv:
+    threading.Thread(target=send_heartbeats, daemon=True).start()
+server.serve_forever()

@@ -1,0 +1,42 @@
+# On real services, a pass needs evidence
+
+## The problem
+
+0.3.0 passed a set unless one of its rules objected. To save restarts and windows, one run stood in for all that had the same *behaviour*: the
+same calls and results in one instance. Of 39 systems that model testers wrote, 19 got a false PASS. Each found something that a behaviour omits, such as a
+header, the request or a file, or a rule that discarded a failure.
+
+## The design
+
+An experiment is answered only from its own runs, and only when the answer is final.
+
+| step | class |
+| --- | --- |
+| Each phase runs on a new system, and requests without faults follow it. Quick sets are repeated to 29 passes. | `PhaseRunner`, `CopyDriver` |
+| Each fault has fired, or runs of subsets explain why not. | `ExperimentJudge` |
+| Each phase runs again and is followed by the window. Lasting faults are also held for one. | `LateWorkWatch`, `WatchGroup` |
+| Concurrent experiments share a window, as writes share a sync in a group commit. | `WatchQueue` |
+| A late call begins the trial of that experiment again, and not the search. | `Trial`, `SettleTimes` |
+
+Behaviours, the table of watches, the repeats before the verdict and the journal of unconfirmed passes are deleted.
+
+| question | options | choice |
+| --- | --- | --- |
+| When is the window awaited? | Once before the verdict; or before each answer. | Before each answer. The first is faster by a window for each size, but needs a second durable list beside the log, which gave two false passes. It also has no equivalent on a cluster, and a budget that ends in it leaves no size complete. |
+| What explains a failure on used processes? | A request without faults fails too; or runs on new systems. | Runs with the same number of requests: without faults, with faults only last, and only first. Then 44 passes on new systems. A full batch and a spent retry budget look alike without them. |
+| Is a failed later request a finding or flaky? | Flaky, as in 0.3.0; or a finding. | A finding. It is deterministic, it replays, and a user can accept it. |
+| Which faults are held? | Every lasting one; or once for each instance. | Crashes, and one other fault of each service. Every one would cost two windows for each call. |
+| Is a call after the end of a crash late work? | Reject it and wait longer; or forward it and hold the fault once. | The second. A caller that retries while its callee is down is late after every wait, and restarted one search five times. |
+
+## What remains
+
+- A shared window runs on used processes. Late work that only a new process does, with the same calls as a used one, is seen only if the run is the first of its group. Later runs
+  of a group can also cancel the late work of earlier ones. With as many copies as watches, none is shared.
+- What shows in a shared window and in no run alone is named in the verdict, and is no finding. It may be rare, and not the effect of several sets.
+- Failures are remembered by the process that saw them. If it ends before its answer, the set starts anew elsewhere.
+
+## Wrong guesses
+
+- **Control runs were taken to be cheap.** With 64 experiments in progress on one copy, each waited behind all of them, and no finding was reported for four minutes. They now go first.
+- **A failure before the window was taken to contradict the passes.** On a busy machine, late work came before the check, and a deterministic defect was flaky.
+- **A failure with a stall was taken to need no explanation.** Passes on new systems then refuted the failure of every seventh request.

@@ -1,0 +1,147 @@
+package org.ldfi.targets.http;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.StepClient.Response;
+
+/** Runs and repeats {@code expect.command}, and keeps what runs without faults have shown about it. Thread-safe. */
+final class CheckRunner {
+    private final OutcomeCheck outcomeCheck;
+
+    /** The last passing response to each request without faults. */
+    private final Map<Experiment, Response> faultFreeResponses = new ConcurrentHashMap<>();
+
+    /** The requests whose check fails without any fault once they are repeated, as one that counts all orders does. */
+    private final Set<Experiment> cumulativeRequests = ConcurrentHashMap.newKeySet();
+
+    /** For the requests whose check begins to fail some time after a run without faults: when it last passed. */
+    private final Map<Experiment, Duration> lifetimesByRequest = new ConcurrentHashMap<>();
+
+    private volatile boolean usesTcpProxy;
+
+    /** Whether the command sends anything through a proxy, which must not pass for late work; null until that is measured. */
+    private volatile @Nullable Boolean usesProxy;
+
+    /** What the command needs to check one run. */
+    record Check(SystemCopy copy, Experiment experiment, String runId, Response response, boolean isFirstRequest) {}
+
+    CheckRunner(OutcomeCheck outcomeCheck) {
+        this.outcomeCheck = outcomeCheck;
+    }
+
+    /** Returns whether the command reaches a plain TCP service through its proxy, directly or through another service. */
+    boolean usesTcpProxy() {
+        return usesTcpProxy;
+    }
+
+    /** Records that the check of {@code faultFree} fails when that request is repeated, and returns whether that is new. */
+    boolean markCumulative(Experiment faultFree) {
+        return cumulativeRequests.add(faultFree);
+    }
+
+    void setLifetime(Experiment faultFree, Duration lifetime) {
+        lifetimesByRequest.put(faultFree, lifetime);
+    }
+
+    /**
+     * Returns whether the check of a run without faults failed in the repeat after the one at {@code checkedTime}. The intervals double,
+     * so the margin of a quarter matches a repeat with the same one of that run.
+     */
+    boolean mayHaveExpired(Experiment experiment, Duration checkedTime) {
+        Duration lifetime = lifetimesByRequest.get(BaselineRecorder.removeFaults(experiment));
+        return lifetime != null && checkedTime.compareTo(lifetime.minus(lifetime.dividedBy(4))) >= 0;
+    }
+
+    boolean isCumulative(Experiment experiment) {
+        return cumulativeRequests.contains(BaselineRecorder.removeFaults(experiment));
+    }
+
+    /**
+     * Returns how {@code check} fails, or null. If it is cumulative, its failure after earlier requests counts only if the response
+     * causes it, which shows in that the same state passes with a response to no faults.
+     */
+    @Nullable
+    Failure runCheck(Check check) throws IOException, InterruptedException {
+        if (outcomeCheck.expectation().command() == null) {
+            return null;
+        }
+        Experiment faultFree = BaselineRecorder.removeFaults(check.experiment());
+        long commandCount = check.copy().getRegistry().getOutsideCommandCount();
+        Failure failure = runCommand(check, !Boolean.FALSE.equals(usesProxy));
+        if (failure == null && check.isFirstRequest() && check.experiment().equals(faultFree)) {
+            faultFreeResponses.put(faultFree, check.response());
+            if (usesProxy == null) {
+                usesTcpProxy = check.copy().getRegistry().getOutsideCommandCount() > commandCount;
+                usesProxy = usesTcpProxy || makesCalls(check);
+            }
+        }
+        Response control = faultFreeResponses.get(faultFree);
+        if (failure == null || check.isFirstRequest() || control == null || !isCumulative(faultFree)) {
+            return failure;
+        }
+        return runCommand(new Check(check.copy(), faultFree, check.runId(), control, false), true) == null
+                ? failure
+                : null;
+    }
+
+    private boolean makesCalls(Check check) throws IOException, InterruptedException {
+        check.copy().pollIdleCalls();
+        runCommand(check, false);
+        return !check.copy().pollIdleCalls().isEmpty();
+    }
+
+    private @Nullable Failure runCommand(Check check, boolean pausesIdleWatch)
+            throws IOException, InterruptedException {
+        if (pausesIdleWatch) {
+            check.copy().beginRun();
+        }
+        try {
+            return outcomeCheck.runCommand(
+                    check.copy().getProcesses(), check.experiment(), check.runId(), check.response());
+        } finally {
+            if (pausesIdleWatch) {
+                check.copy().endRun();
+            }
+        }
+    }
+
+    /**
+     * Repeats a failed {@code check} during the window, since work that makes no call may not have ended. Returns null if it begins to
+     * pass and keeps passing, and otherwise its {@code failure}. Once the trial has a failure that counts, it is not repeated.
+     */
+    @Nullable
+    Failure awaitRepair(Trial trial, Check check, Failure failure)
+            throws TargetException, IOException, InterruptedException {
+        if (trial.bed().failures.countUnexplainedFailures(trial.experiment()) > 0) {
+            return failure;
+        }
+        ActiveClock clock = trial.bed().clock;
+        long endNanos =
+                clock.getNanos() + trial.bed().file.timing().lateWindow().toNanos();
+        for (long intervalNanos = Trial.POLL_INTERVAL.toNanos();
+                endNanos - clock.getNanos() > 0;
+                intervalNanos += intervalNanos / 2) {
+            trial.awaitTime(Duration.ofNanos(Math.min(intervalNanos, endNanos - clock.getNanos())));
+            if (runCheck(check) == null) {
+                return keepsPassing(check) ? null : failure;
+            }
+        }
+        return failure;
+    }
+
+    private boolean keepsPassing(Check check) throws IOException, InterruptedException {
+        for (int passCount = 1; passCount < RepeatPolicy.MAJORITY_RUN_COUNT; passCount++) {
+            if (runCheck(check) != null) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,273 @@
+package org.ldfi.targets.http;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.RunExecutor.RunMode;
+import org.ldfi.targets.http.ServicesFile.Service;
+
+/**
+ * Brings one leased copy into the state that a run of a trial starts from, and sends the requests that follow the run. Phase 0 is
+ * the first request after a start, and phase n follows the n-th of the baseline's predecessors.
+ */
+final class CopyDriver {
+    /** How long requests may fail after a fault that closed connections. Common clients reconnect within 2 s. */
+    private static final Duration RECONNECTION_TIME = Duration.ofSeconds(3);
+
+    private final TestBed bed;
+    private final Trial trial;
+    private final Baseline baseline;
+    private final Lease lease;
+    private final SplittableRandom random;
+
+    /** The instances that may hold state, and that ldfi can restart. */
+    private final Set<String> suspectInstances;
+
+    private @Nullable Observation latestRun;
+    private int requestCount;
+    private boolean isIsolated;
+
+    CopyDriver(Trial trial, Baseline baseline, Lease lease) {
+        this.bed = trial.bed();
+        this.trial = trial;
+        this.baseline = baseline;
+        this.lease = lease;
+        this.random = new SplittableRandom(trial.experiment().seed());
+        this.suspectInstances = lease.copy().getDeployment().instances().stream()
+                .filter(instance -> isSuspect(bed.file, baseline, instance.service()))
+                .map(Deployment.Instance::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns whether runs may share a copy: none needs a restart, and none moves a cursor that another depends on. */
+    static boolean canShareCopy(ServicesFile file, Baseline baseline) {
+        return baseline.isUniform(true)
+                && file.services().stream().noneMatch(service -> isSuspect(file, baseline, service));
+    }
+
+    /** A first request that differs from later ones disproves a promise of {@code stateless}. */
+    private static boolean isSuspect(ServicesFile file, Baseline baseline, Service service) {
+        return file.canRestart(service) && !(service.isStateless() && baseline.isUniform(false));
+    }
+
+    /** Returns whether a restart clears anything that runs may leave. */
+    boolean hasRestartableState() {
+        return !suspectInstances.isEmpty();
+    }
+
+    /** Returns whether this driver has restarted the whole system, so that no other experiment's late work is left in it. */
+    boolean isIsolated() {
+        return isIsolated;
+    }
+
+    /** Returns how many requests this driver has sent since its latest restart. */
+    int getRequestCount() {
+        return requestCount;
+    }
+
+    /** Records that requests which this driver does not send may move the balancers. */
+    void clearLatestRun() {
+        latestRun = null;
+    }
+
+    int countPhases() {
+        return baseline.isUniform(true) && bed.file.isStateless()
+                ? 1
+                : 1 + baseline.predecessors().size();
+    }
+
+    Observation executeRun(FaultSet faults, RunMode mode)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        requestCount++;
+        latestRun = bed.executeRun(trial, lease, faults, mode);
+        return latestRun;
+    }
+
+    /** Restarts all that may hold state; with {@code isWholeSystem}, also the instances that are declared stateless. */
+    void restartInstances(boolean isWholeSystem)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        SystemCopy copy = lease.copy();
+        boolean restartsAll = isWholeSystem
+                || !copy.isHealthy()
+                || (hasRestartableState()
+                        && suspectInstances.size()
+                                == copy.listRestartableInstances().size());
+        if ((restartsAll || hasRestartableState()) && !lease.isExclusive()) {
+            throw new DisturbedRunException();
+        }
+        if (restartsAll) {
+            copy.restartSystem();
+        } else {
+            copy.restartInstances(suspectInstances);
+        }
+        isIsolated |= restartsAll;
+        latestRun = null;
+        requestCount = 0;
+        bed.warmUp(trial, lease);
+    }
+
+    /** Restarts the instances as {@link #restartInstances} does, and brings the system into the state of {@code phase}. */
+    void restartInPhase(int phase, boolean isWholeSystem)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        // What cannot be restarted is at least checked, also before a first request.
+        if (phase > 0
+                || bed.file.services().stream()
+                        .anyMatch(service -> !service.isStateless() && !bed.file.canRestart(service))) {
+            int laterPhase = Math.max(1, phase);
+            restartInstances(isWholeSystem);
+            Observation deviation = findDeviation(laterPhase, true, false);
+            if (deviation != null) {
+                restartInstances(true);
+                deviation = findDeviation(laterPhase, true, false);
+            }
+            deviation = deviation == null ? null : findDeviation(laterPhase, false, false);
+            if (deviation != null) {
+                throw new HiddenStateException("with no fault injected, "
+                        + baseline.predecessors().get(laterPhase - 1).describeDifference(deviation));
+            }
+        }
+        if (phase == 0) {
+            restartInstances(isWholeSystem);
+        } else {
+            advanceCursors();
+        }
+    }
+
+    /**
+     * Brings the processes, as they are, into the state of {@code phase} and returns null. Otherwise returns the request without faults
+     * that failed, or the last one that differed.
+     */
+    @Nullable
+    Observation continueInPhase(int phase)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (countPhases() == 1) {
+            return null;
+        }
+        // A varying number of requests between runs keeps them from always missing every n-th request of a process.
+        latestRun = random.nextBoolean() ? latestRun : null;
+        return findDeviation(Math.max(1, phase), true, true);
+    }
+
+    /**
+     * Sends requests without faults until one is like the predecessor of {@code phase}, and returns null; or returns the last one. Unless
+     * {@code isExact}, any run of the baseline will do, on any replicas.
+     */
+    private @Nullable Observation findDeviation(int phase, boolean isExact, boolean followsFaults)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Observation expected = baseline.predecessors().get(phase - 1);
+        RunMode mode = followsFaults ? RunMode.RECOVERING : RunMode.JUDGED;
+        Observation run =
+                latestRun != null && latestRun.faults().size() == 0 ? latestRun : executeRun(FaultSet.EMPTY, mode);
+        for (int count = 0; ; count++) {
+            bed.names.learnMasks(expected, run);
+            trial.checkCurrent();
+            boolean matches = (isExact && !baseline.isRandom())
+                    ? run.getShape(true).equals(expected.getShape(true))
+                    : baseline.containsShape(run) || (!isExact && baseline.isRandom() && run.failure() == null);
+            if (matches) {
+                return null;
+            }
+            bed.recordUnusualRun(run, baseline);
+            Failure failure = run.failure();
+            if (failure != null) {
+                bed.hasBrokenRequest = true;
+            }
+            if (failure != null && !followsFaults) {
+                bed.failures.addFailure(
+                        trial.deriveExperiment(FaultSet.EMPTY), failure, "the next requests without faults passed");
+            }
+            if (count > baseline.predecessors().size()
+                    || !lease.copy().isHealthy()
+                    || (failure != null && followsFaults)) {
+                return run;
+            }
+            run = executeRun(FaultSet.EMPTY, mode);
+        }
+    }
+
+    /**
+     * Round robin looks random when anything else varies too, or when only runs with faults move its cursor. A random number of such
+     * requests keeps the runs from meeting the cursor at the same position every time.
+     */
+    private void advanceCursors() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (baseline.isRandom()) {
+            sendRequests(
+                    FaultSet.EMPTY,
+                    baseline.rotatingServices().stream()
+                            .mapToInt(this::countReplicas)
+                            .max()
+                            .orElse(1));
+        }
+        FaultSet faults = trial.experiment().faults();
+        for (String instance : faults.collectSubjects(FaultKind.CRASH)) {
+            String service = Call.getService(instance);
+            if (ReplicaRouting.isFallbackService(bed.file, baseline, service)
+                    && trial.knowledge().routing.mayBeRandom(bed.file, baseline, service)) {
+                sendRequests(
+                        new FaultSet(faults.faults().stream()
+                                .filter(fault -> !fault.getRealService().equals(service))
+                                .toList()),
+                        countReplicas(service));
+            }
+        }
+    }
+
+    private int countReplicas(String service) {
+        return bed.file.getService(service).instances().size();
+    }
+
+    private void sendRequests(FaultSet faults, int countBound)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        for (int count = random.nextInt(countBound); count > 0; count--) {
+            executeRun(faults, RunMode.PROBING);
+        }
+    }
+
+    /**
+     * Sends a request without faults for each position of the balancers, and returns the first that fails, or null.
+     *
+     * @param awaitsReconnection whether failed responses are repeated while callers may be replacing their closed connections
+     */
+    @Nullable
+    Observation findFailingRequest(RunMode mode, boolean awaitsReconnection)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        long endNanos = bed.clock.getNanos() + RECONNECTION_TIME.toNanos();
+        for (int passCount = 0, failureCount = 0;
+                passCount < baseline.predecessors().size(); ) {
+            Observation run = executeRun(FaultSet.EMPTY, mode);
+            if (run.failure() == null) {
+                passCount++;
+                continue;
+            }
+            bed.hasBrokenRequest = true;
+            boolean isOverdue =
+                    ++failureCount >= RepeatPolicy.MAJORITY_RUN_COUNT && bed.clock.getNanos() - endNanos > 0;
+            if (!awaitsReconnection
+                    || isOverdue
+                    || !run.isFinalFailure()
+                    || run.hasHung()
+                    || !lease.copy().isHealthy()) {
+                return run;
+            }
+            bed.notices.add(
+                    "some requests without faults failed while callers were reconnecting after a fault. That counts only if it lasts for "
+                            + RECONNECTION_TIME.toSeconds() + " s");
+            trial.awaitTime(Trial.POLL_INTERVAL);
+        }
+        return null;
+    }
+
+    /** Returns whether the faults of the trial, or their end, close connections that callers keep. */
+    boolean closesConnections() {
+        return lease.copy().getRegistry().hasLastingFault(trial.experiment().faults());
+    }
+}

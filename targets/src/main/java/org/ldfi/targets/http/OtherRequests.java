@@ -1,0 +1,73 @@
+package org.ldfi.targets.http;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.RunExecutor.RunMode;
+
+/** Sends the campaign's other requests after a run with faults, which may have left bad data for them, as in a cache. Thread-safe. */
+final class OtherRequests {
+    /** Bounds a cost that is quadratic in the number of requests. */
+    private static final int MAX_REQUEST_COUNT = 16;
+
+    private final TestBed bed;
+
+    /** The pairs of requests of which the second fails after the first without any fault. */
+    private final Set<List<Request>> conflicts = ConcurrentHashMap.newKeySet();
+
+    /** The {@code run} of {@code request}, which has failed. */
+    record FailedRequest(Request request, Observation run) {}
+
+    OtherRequests(TestBed bed) {
+        this.bed = bed;
+    }
+
+    /** Sends the requests other than that of {@code trial} without faults, and returns the first that fails, or null. */
+    @Nullable
+    FailedRequest findFailedRequest(Trial trial, Baseline baseline, Lease lease, boolean awaitsReconnection)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Experiment experiment = trial.experiment();
+        List<Request> requests = trial.knowledge()
+                .streamRequests()
+                .sorted(Comparator.comparing(Request::toString))
+                .toList();
+        requests = Stream.concat(
+                        bed.file.requests().contains(experiment.request())
+                                ? bed.file.requests().stream()
+                                : Stream.empty(),
+                        requests.stream())
+                .distinct()
+                .filter(request -> !request.equals(experiment.request())
+                        && !conflicts.contains(List.of(experiment.request(), request)))
+                .toList();
+        if (requests.size() > MAX_REQUEST_COUNT) {
+            bed.notices.add("each fault set was followed by only " + MAX_REQUEST_COUNT + " of the other requests");
+        }
+        for (Request request : requests.subList(0, Math.min(requests.size(), MAX_REQUEST_COUNT))) {
+            Trial other = Trial.beginTrial(bed, new Experiment(experiment.seed(), request, FaultSet.EMPTY));
+            Observation run =
+                    new CopyDriver(other, baseline, lease).findFailingRequest(RunMode.RECOVERING, awaitsReconnection);
+            if (run != null) {
+                return new FailedRequest(request, run);
+            }
+        }
+        return null;
+    }
+
+    /** Records that {@code later} fails after {@code earlier} without any fault, so that it is not sent after that request again. */
+    void addConflict(Request earlier, Request later) {
+        conflicts.add(List.of(earlier, later));
+        bed.notices.add(
+                "some requests fail after other requests even without faults, so they were not sent after the faults of those");
+    }
+}

@@ -1,0 +1,205 @@
+package org.ldfi.targets.http;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.CheckRunner.Check;
+import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.RunExecutor.RunMode;
+import org.ldfi.targets.http.TestBed.OutdatedRunException;
+
+/**
+ * One window for late work on one copy. The first watch runs after a restart, and the others follow it. The copy then stays idle while
+ * their checks are repeated, and finally serves their requests without faults.
+ */
+final class WatchGroup {
+    private static final Duration FIRST_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    private final TestBed bed;
+    private final Lease lease;
+    private final List<Watch> watches;
+    private final List<WatchResult> results;
+
+    /** The watches whose runs have passed, and have shown nothing since. */
+    private final List<Member> members = new ArrayList<>();
+
+    private boolean isAlone;
+
+    private record Member(int index, Watch watch, CopyDriver driver, Observation run, Check check) {}
+
+    WatchGroup(TestBed bed, Lease lease, List<Watch> watches) {
+        this.bed = bed;
+        this.lease = lease;
+        this.watches = watches;
+        this.results = new ArrayList<>(Collections.nCopies(watches.size(), new WatchResult.Skipped()));
+    }
+
+    /** Returns the result of each watch. With {@code isWholeSystem}, the instances that are declared stateless restart too. */
+    List<WatchResult> performWatches(boolean isWholeSystem)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        for (int index = 0; index < watches.size(); index++) {
+            try {
+                if (!executeRun(index, isWholeSystem)) {
+                    return results;
+                }
+            } catch (OutdatedRunException e) {
+                if (index == 0) {
+                    throw e;
+                }
+            }
+        }
+        awaitWindow();
+        sendFinalRequests();
+        members.forEach(member -> results.set(member.index(), new WatchResult.Passed(member.run())));
+        return results;
+    }
+
+    /** Returns false if the run has shown something that ends the group. */
+    private boolean executeRun(int index, boolean isWholeSystem)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Watch watch = watches.get(index);
+        watch.trial().checkCurrent();
+        CopyDriver driver = new CopyDriver(watch.trial(), watch.baseline(), lease);
+        if (index == 0) {
+            driver.restartInPhase(watch.phase(), isWholeSystem);
+            lease.copy().discardIdleMessages();
+            isAlone = watches.size() == 1 && driver.isIsolated();
+        } else {
+            Observation deviation = driver.continueInPhase(watch.phase());
+            if (deviation != null) {
+                return deviation.failure() != null && suspectRuns(index + 1, deviation.failure());
+            }
+        }
+        Observation run = driver.executeRun(watch.getFaults(), watch.mode());
+        if (run.failure() != null && isAlone) {
+            boolean isLate = watch.mode() == RunMode.HELD
+                    || !run.isFinalFailure()
+                    || run.failure().isUntraced();
+            results.set(0, new WatchResult.Failed(run, isLate, null));
+            return false;
+        }
+        if (run.failure() != null) {
+            return suspectRuns(index + 1, run.failure());
+        }
+        if (index == 0 ? watch.hasFiredFaults(run) : watch.passes().stream().anyMatch(run::isLike)) {
+            members.add(new Member(
+                    index,
+                    watch,
+                    driver,
+                    run,
+                    Objects.requireNonNull(lease.copy().getPassedCheck())));
+        } else {
+            results.set(index, new WatchResult.Deviated());
+        }
+        return true;
+    }
+
+    /** Ends the group, of whose watches the first {@code runCount} have run, and returns false. */
+    private boolean suspectRuns(int runCount, @Nullable Failure failure) {
+        Collections.fill(results.subList(0, runCount), new WatchResult.Suspected(Math.max(2, runCount), failure));
+        members.clear();
+        return false;
+    }
+
+    private void awaitWindow() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Duration window = bed.file.timing().lateWindow();
+        long startNanos = bed.clock.getNanos();
+        Duration checkedTime = Duration.ZERO;
+        while (!members.isEmpty() && checkedTime.compareTo(window) < 0) {
+            Thread.sleep(Trial.POLL_INTERVAL.toMillis());
+            Duration elapsed = Duration.ofNanos(bed.clock.getNanos() - startNanos);
+            pollIdleCopy();
+            if (elapsed.compareTo(Collections.min(
+                            List.of(window, checkedTime.multipliedBy(2).plus(FIRST_CHECK_INTERVAL))))
+                    >= 0) {
+                repeatChecks(checkedTime);
+                checkedTime = elapsed;
+            }
+        }
+    }
+
+    private void pollIdleCopy() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        bed.pool.checkOpen();
+        members.removeIf(member -> !member.watch().trial().isCurrent());
+        if (members.isEmpty()) {
+            return;
+        }
+        Member first = members.get(0);
+        Failure failure =
+                bed.executor.findUntracedFailure(lease, null, lease.copy().pollIdleCalls());
+        boolean hasCommand = !lease.copy().getRegistry().pollIdleCommands().isEmpty();
+        if (failure != null) {
+            failGroup(first.run().withFailure(failure), null);
+        } else if (hasCommand && watches.size() == 1) {
+            bed.settleTimes.requireHold(first.watch().trial().experiment());
+        } else if (hasCommand) {
+            suspectRuns(watches.size(), null);
+        }
+    }
+
+    /** The checks last passed {@code checkedTime} after the runs. */
+    private void repeatChecks(Duration checkedTime)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Map<Integer, Failure> failuresByIndex = new HashMap<>();
+        for (Member member : members) {
+            Failure failure = bed.executor.checks.mayHaveExpired(member.check().experiment(), checkedTime)
+                    ? null
+                    : bed.executor.checks.runCheck(member.check());
+            if (failure != null) {
+                failuresByIndex.put(member.index(), failure);
+            }
+        }
+        // An exit or a rejected late call during the checks would explain their failure.
+        pollIdleCopy();
+        for (Member member : List.copyOf(members)) {
+            Failure failure = failuresByIndex.get(member.index());
+            if (failure != null && isAlone) {
+                failGroup(member.run().withFailure(failure), checkedTime);
+            } else if (failure != null) {
+                results.set(member.index(), new WatchResult.Suspected(failuresByIndex.size(), failure));
+            }
+        }
+        members.removeIf(member -> failuresByIndex.containsKey(member.index()));
+    }
+
+    private void sendFinalRequests() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        boolean awaitsReconnection =
+                members.stream().anyMatch(member -> member.driver().closesConnections());
+        Set<Experiment> sentRequests = new HashSet<>();
+        for (Member member : List.copyOf(members)) {
+            Experiment faultFree = member.watch().trial().deriveExperiment(FaultSet.EMPTY);
+            try {
+                Observation laterRun = sentRequests.contains(faultFree)
+                        ? null
+                        : member.driver().findFailingRequest(RunMode.JUDGED, awaitsReconnection || bed.hasIdleFailure);
+                if (laterRun != null) {
+                    failGroup(member.run().withLaterFailure(laterRun), null);
+                    return;
+                }
+                sentRequests.add(faultFree);
+            } catch (OutdatedRunException e) {
+                members.removeIf(other -> other.index() == member.index());
+            }
+        }
+    }
+
+    private void failGroup(Observation run, @Nullable Duration checkLifetime) {
+        suspectRuns(watches.size(), run.failure());
+        if (isAlone) {
+            results.set(0, new WatchResult.Failed(run, true, checkLifetime));
+        }
+    }
+}
