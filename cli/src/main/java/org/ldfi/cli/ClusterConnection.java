@@ -11,7 +11,6 @@ import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
-import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.cluster.client.RemoteCluster;
@@ -138,12 +137,6 @@ final class ClusterConnection implements AutoCloseable {
                 }
             }
         }
-    }
-
-    /** Returns the number of tasks that the cluster is expected to run at once. */
-    int countSlots() {
-        ClusterStatus status = client.getClusterStatus();
-        return Math.max(1, Math.max(status.getLiveSlotCount(), status.getMinWorkers()));
     }
 
     /** Says what a user can do with a campaign for which no command waits any more. */

@@ -127,10 +127,13 @@ final class ProvisionalCampaign {
             answers.abortWork();
         }
         CampaignStatus.Builder result = status.toBuilder();
-        // The reported work includes the searches that were discarded, and the waits for late work.
+        if (discardedExperimentCount > 0) {
+            result.addNotices("the search started again, and does not count the "
+                    + Formats.formatCount(discardedExperimentCount, "experiment") + " in "
+                    + Formats.formatCount(discardedRoundCount, "round") + " that it discarded");
+        }
+        // The reported time includes the searches that were discarded, and the waits for late work.
         result.getSummaryBuilder()
-                .setExperimentCount(discardedExperimentCount + lastSummary.getExperimentCount())
-                .setRoundCount(discardedRoundCount + lastSummary.getRoundCount())
                 .setElapsedMs(Math.max(
                         lastSummary.getElapsedMs(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
         if (doubt != null) {

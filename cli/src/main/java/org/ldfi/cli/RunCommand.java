@@ -14,6 +14,7 @@ import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.cli.report.ReportOptions;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
@@ -139,7 +140,7 @@ final class RunCommand extends Subcommand {
             AtomicReference<@Nullable UnavailableException> earlyFailure = new AtomicReference<>();
             CampaignDefinition definition = submissionOptions.createClusterDefinition(
                     cluster,
-                    () -> countSlots(cluster, earlyFailure::set),
+                    () -> findClusterStatus(cluster, earlyFailure::set),
                     outputOptions.getReportOptions()::readWarmStart,
                     getErr());
             try (CampaignDirectoryWriter writer = outputOptions.openWriter(cluster.createManifest(definition))) {
@@ -176,12 +177,13 @@ final class RunCommand extends Subcommand {
     }
 
     /** Lets the definition be completed without a cluster, so that the output directory can name the outage. */
-    private static int countSlots(ClusterConnection cluster, Consumer<UnavailableException> onFailure) {
+    private static @Nullable ClusterStatus findClusterStatus(
+            ClusterConnection cluster, Consumer<UnavailableException> onFailure) {
         try {
-            return cluster.countSlots();
+            return cluster.getClient().getClusterStatus();
         } catch (UnavailableException e) {
             onFailure.accept(e);
-            return 1;
+            return null;
         }
     }
 

@@ -4,9 +4,10 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.cluster.node.CommandAdvertiser;
 import org.ldfi.model.FaultFilter;
@@ -104,8 +105,12 @@ final class SubmissionOptions {
         return new Submission(definition, probeTarget(spec, factory, options, err));
     }
 
+    /** @param statusReader gives null if the cluster is unavailable; the definition must then not be submitted */
     CampaignDefinition createClusterDefinition(
-            ClusterConnection cluster, IntSupplier slotCounter, WarmStartReader warmStart, PrintWriter err) {
+            ClusterConnection cluster,
+            Supplier<@Nullable ClusterStatus> statusReader,
+            WarmStartReader warmStart,
+            PrintWriter err) {
         targetOptions.checkForCluster();
         if (registeredName == null) {
             TargetSpec spec = targetOptions.readSpec();
@@ -114,7 +119,7 @@ final class SubmissionOptions {
                         + spec.describeSource() + "' with 'ldfi cluster register-target', then use --target NAME");
             }
             try (TargetFactory factory = spec.createFactory()) {
-                return createSubmission(spec, factory, slotCounter.getAsInt(), warmStart, err)
+                return createSubmission(spec, factory, countSlots(statusReader.get()), warmStart, err)
                         .definition();
             }
         }
@@ -123,9 +128,9 @@ final class SubmissionOptions {
         }
         PinnedTarget.Builder target = PinnedTarget.newBuilder().setName(registeredName);
         Optional<TargetSpec> spec = cluster.findRegisteredSpec(registeredName);
+        ClusterStatus status = statusReader.get();
         // Only a command has the same requests and fault kinds whatever its registration says.
-        if (spec.isEmpty()
-                && !CommandAdvertiser.isAdvertised(cluster.getClient().getClusterStatus(), registeredName)) {
+        if (spec.isEmpty() && status != null && !CommandAdvertiser.isAdvertised(status, registeredName)) {
             throw new InputException("target '" + registeredName
                     + "' is not registered in this machine's cluster directory, or as a command on a live worker; register it here, or copy its targets/"
                     + registeredName + ".json from a worker");
@@ -133,7 +138,12 @@ final class SubmissionOptions {
         spec.ifPresent(registered -> target.setDigest(registered.computeDigest()));
         List<Request> requests = spec.map(SubmissionOptions::readListedRequests).orElse(List.of(Request.EMPTY));
         OfferedKinds offered = spec.map(TargetSpec::getOfferedKinds).orElse(OfferedKinds.EMULATED);
-        return createDefinition(createOptions(offered, requests, slotCounter.getAsInt(), warmStart), target);
+        return createDefinition(createOptions(offered, requests, countSlots(status), warmStart), target);
+    }
+
+    /** Returns the number of tasks that the cluster is expected to run at once. */
+    private static int countSlots(@Nullable ClusterStatus status) {
+        return status == null ? 1 : Math.max(1, Math.max(status.getLiveSlotCount(), status.getMinWorkers()));
     }
 
     /** A registered command lists no requests, and its program need not exist on this machine. */

@@ -42,7 +42,7 @@ final class SubmitCommand extends Subcommand {
         }
         try (ClusterConnection cluster = clusterOption.openConnection()) {
             CampaignDefinition definition = submissionOptions.createClusterDefinition(
-                    cluster, cluster::countSlots, this::readWarmStart, getErr());
+                    cluster, cluster.getClient()::getClusterStatus, this::readWarmStart, getErr());
             if (submissionKey != null) {
                 definition =
                         definition.toBuilder().setSubmissionKey(submissionKey).build();

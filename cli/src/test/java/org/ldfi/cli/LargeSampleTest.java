@@ -18,7 +18,7 @@ class LargeSampleTest {
     @Test
     @Timeout(value = 45, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void scopeOfRequestsWithNumberedAttributesIsIndexedQuickly() {
-        List<Request> requests = IntStream.range(0, 200_000)
+        List<Request> requests = IntStream.range(0, 600_000)
                 .mapToObj(index ->
                         new Request(Map.of("device", index % 2 == 0 ? "phone" : "tv", "s", Integer.toString(index))))
                 .toList();

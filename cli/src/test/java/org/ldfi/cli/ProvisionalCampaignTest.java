@@ -27,7 +27,7 @@ import org.ldfi.targets.TargetFactory;
 
 class ProvisionalCampaignTest {
     @Test
-    void reportedWorkIncludesTheSearchesThatWereRestarted() {
+    void workOfRestartedSearchesIsReportedApartFromTheCounts() {
         ProvisionalCampaign campaign =
                 new ProvisionalCampaign(new TwiceInvalidAnswers(), new PrintWriter(Writer.nullWriter()));
         CampaignStatus status = CampaignStatus.newBuilder()
@@ -37,12 +37,12 @@ class ProvisionalCampaignTest {
                         .setCompleteUpTo(1))
                 .build();
 
-        CampaignSummary reported = campaign.repeatSearch(
-                        null, () -> campaign.confirmStatus(status, new RunDeadline(0, () -> 0)))
-                .getSummary();
+        CampaignStatus reported =
+                campaign.repeatSearch(null, () -> campaign.confirmStatus(status, new RunDeadline(0, () -> 0)));
 
-        assertThat(reported.getExperimentCount()).isEqualTo(30);
-        assertThat(reported.getRoundCount()).isEqualTo(6);
+        assertThat(reported.getSummary().getExperimentCount()).isEqualTo(10);
+        assertThat(reported.getSummary().getRoundCount()).isEqualTo(2);
+        assertThat(reported.getNoticesList()).anyMatch(notice -> notice.contains("20 experiments in 4 rounds"));
     }
 
     @Test
