@@ -117,7 +117,7 @@ final class ExplainCommand extends Subcommand {
         return ExitCode.FINDINGS;
     }
 
-    /** A pass on real services is provisional until the campaign has waited for its late work and found no coverage gap. */
+    /** A pass on real services is provisional until the campaign has confirmed it and found no coverage gap. */
     private static boolean isInconclusive(ExperimentRecord run, CampaignResult result) {
         return run.outcome() == Outcome.PASS
                 ? run.evidenceDigest().equals(StoreJson.REAL_SERVICES_DIGEST)

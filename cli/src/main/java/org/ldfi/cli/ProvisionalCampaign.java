@@ -30,12 +30,13 @@ import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
 
 /**
- * A search in this process on a target whose answers may be {@linkplain ProvisionalAnswers provisional}. It waits once
- * for all their late work, and starts the search again if that invalidates them. Other targets pass straight through.
+ * A search in this process on a target whose answers may be {@linkplain ProvisionalAnswers provisional}. It confirms
+ * them once, and starts the search again if that invalidates them. Other targets pass straight through.
  */
 final class ProvisionalCampaign {
 
-    private static final String WAIT_TIMEOUT_MESSAGE = "--max-duration ended before the wait for late work did";
+    private static final String CHECK_NAME = "the check that copies of the services share no state";
+    private static final String WAIT_TIMEOUT_MESSAGE = "--max-duration ended before " + CHECK_NAME;
 
     private final @Nullable ProvisionalAnswers answers;
     private final PrintWriter err;
@@ -132,14 +133,13 @@ final class ProvisionalCampaign {
                     + Formats.formatCount(discardedExperimentCount, "experiment") + " in "
                     + Formats.formatCount(discardedRoundCount, "round") + " that it discarded");
         }
-        // The reported time includes the searches that were discarded, and the waits for late work.
+        // The reported time includes the searches that were discarded, and their confirmations.
         result.getSummaryBuilder()
                 .setElapsedMs(Math.max(
                         lastSummary.getElapsedMs(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
         if (doubt != null) {
-            result.addNotices(
-                            doubt
-                                    + ". So no size is complete, and a finding of expect.command may be work that had not ended")
+            result.addNotices(doubt
+                            + ". So no size is complete, and a finding may come from runs that disturbed each other")
                     .getSummaryBuilder()
                     .clearCompleteUpTo()
                     .setVerdict(Verdict.VERDICT_INCOMPLETE)
@@ -162,8 +162,8 @@ final class ProvisionalCampaign {
 
     /** The wait has a thread of its own, since stopping a service cannot be interrupted. */
     private @Nullable String awaitConfirmation(ProvisionalAnswers provisional, long timeoutMs) throws TimeoutException {
-        FutureTask<@Nullable String> wait = new FutureTask<>(() -> provisional.awaitConfirmation(this::announceWait));
-        Thread thread = new Thread(wait, "late-work");
+        FutureTask<@Nullable String> wait = new FutureTask<>(() -> provisional.awaitConfirmation(remaining -> {}));
+        Thread thread = new Thread(wait, "confirmation");
         thread.setDaemon(true);
         thread.start();
         try {
@@ -171,10 +171,10 @@ final class ProvisionalCampaign {
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause
                     ? cause
-                    : new IncompleteException("the wait for late work failed: " + Futures.describeFailure(e));
+                    : new IncompleteException(CHECK_NAME + " failed: " + Futures.describeFailure(e));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new IncompleteException("the wait for late work was interrupted");
+            throw new IncompleteException(CHECK_NAME + " was interrupted");
         } finally {
             wait.cancel(true);
         }
@@ -213,20 +213,13 @@ final class ProvisionalCampaign {
         };
     }
 
-    private void announceWait(Duration remaining) {
-        if (remaining.toSeconds() > 0) {
-            err.println("Waiting " + Formats.formatDuration((double) remaining.toMillis())
-                    + " for late work, such as a retry in the background (late_window_ms).");
-        }
-    }
-
     private static void checkInvalidation(@Nullable String reason) {
         if (reason != null) {
             throw new InvalidatedException(reason);
         }
     }
 
-    /** The rename is atomic and synced, so an interrupted deletion never leaves the results without their journal. */
+    /** The rename is atomic and synced, so an interrupted deletion never leaves a part of the results. */
     private static void discardState(@Nullable Path stateDirectory) {
         if (stateDirectory == null) {
             return;

@@ -14,11 +14,11 @@ import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
 
 class LargeSampleTest {
-    /** The hash codes of these requests cluster, so a set with linear probing needs minutes for them. */
+    /** The hash codes of these requests cluster, so a set with linear probing needs quadratic time. Each search builds one. */
     @Test
     @Timeout(value = 45, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void scopeOfRequestsWithNumberedAttributesIsIndexedQuickly() {
-        List<Request> requests = IntStream.range(0, 600_000)
+        List<Request> requests = IntStream.range(0, 200_000)
                 .mapToObj(index ->
                         new Request(Map.of("device", index % 2 == 0 ? "phone" : "tv", "s", Integer.toString(index))))
                 .toList();
@@ -36,8 +36,10 @@ class LargeSampleTest {
                 List.of(),
                 1);
 
-        assertThat(options.createScopePredicate())
-                .accepts(new Experiment(1, requests.get(7), FaultSet.EMPTY))
-                .rejects(new Experiment(1, Request.EMPTY, FaultSet.EMPTY));
+        for (int searchIndex = 0; searchIndex < 20; searchIndex++) {
+            assertThat(options.createScopePredicate())
+                    .accepts(new Experiment(1, requests.get(7), FaultSet.EMPTY))
+                    .rejects(new Experiment(1, Request.EMPTY, FaultSet.EMPTY));
+        }
     }
 }

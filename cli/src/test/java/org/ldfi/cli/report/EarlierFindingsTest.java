@@ -60,6 +60,19 @@ class EarlierFindingsTest {
     }
 
     @Test
+    void resumeWithoutTheBaselineOptionKeepsTheCarriedFindings() {
+        Run monday = campaigns.runMesh("monday", MESH, "--max-faults", 2);
+        campaigns
+                .runMesh("tuesday", MESH, "--max-faults", 1, "--max-experiments", 1, "--baseline", monday.path())
+                .invocation()
+                .assertExitCode(ExitCode.INCOMPLETE);
+
+        Run resumed = campaigns.runMesh("tuesday", MESH, "--max-faults", 1);
+
+        assertThat(resumed.invocation().assertExitCode(ExitCode.FINDINGS).out()).contains("1 ongoing");
+    }
+
+    @Test
     void findingThatStillFailsReplaysByAPrefix() {
         Run monday = campaigns.runMesh("monday", MESH, "--max-faults", 2);
 
