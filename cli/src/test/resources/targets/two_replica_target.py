@@ -3,7 +3,8 @@
 import sys
 import time
 
-from ldfi_plain import Context, serve_handlers
+# The tests put examples/targets on PYTHONPATH.
+from ldfi_plain import Context, serve_handlers  # type: ignore[import]
 
 MODE = sys.argv[1]
 SERVICE = "vault" if MODE == "moved" else "bank"
