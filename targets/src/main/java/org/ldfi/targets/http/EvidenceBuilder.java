@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.lineage.FailurePath;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Exchange;
@@ -54,7 +55,11 @@ final class EvidenceBuilder {
         Failure failure = run.failure();
         String result = failure == null ? null : failure.result();
         EvidenceBuilder builder = new EvidenceBuilder(refusedCalls);
-        builder.addHandler(Span.NO_PARENT, "request", Objects.requireNonNullElse(result, Results.PASS), run.entry());
+        builder.addHandler(
+                Span.NO_PARENT,
+                FailurePath.ENTRY_PREFIX + run.entry().getService(),
+                Objects.requireNonNullElse(result, Results.PASS),
+                run.entry());
         Boolean passed = (failure != null && result == null) ? null : Boolean.valueOf(failure == null);
         return new Evidence(
                 passed,
@@ -145,7 +150,7 @@ final class EvidenceBuilder {
                 Results.UNAVAILABLE,
                 0,
                 0,
-                null,
+                formatGroup(site.callerInstance(), site.parentPath()),
                 new SpanKind.Rpc(site.instance(), 0, 0, null))));
         call.children().stream().sorted(Comparator.comparing(Call::getName)).forEach(child -> addAttempt(id, child));
     }
@@ -162,15 +167,14 @@ final class EvidenceBuilder {
                 call.result(),
                 handlerResult == null ? 0 : 1,
                 0,
-                formatGroup(call),
+                formatGroup(call.callerInstance(), call.getParentPath()),
                 new SpanKind.Rpc(call.instance(), 0, 0, null)));
         if (handlerResult != null) {
             addHandler(id, "handler", handlerResult, call);
         }
     }
 
-    private static @Nullable String formatGroup(Call call) {
-        String caller = call.callerInstance();
-        return caller == null || !call.getParentPath().isEmpty() ? null : InjectionPoints.formatCallerGroup(caller);
+    private static @Nullable String formatGroup(@Nullable String caller, String parentPath) {
+        return caller == null || !parentPath.isEmpty() ? null : InjectionPoints.formatCallerGroup(caller);
     }
 }
