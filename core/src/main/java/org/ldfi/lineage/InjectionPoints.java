@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -28,7 +29,7 @@ public final class InjectionPoints {
 
     private static final String MESSAGES_GROUP_PREFIX = "(messages) ";
 
-    /** The {@code group} of the root of a run on real services, whose attempts are named by the proxies. */
+    /** Starts the {@code group} of the root of a run on real services, whose attempts are named by the proxies. The instance of each of the client's steps follows, after a space. */
     public static final String PROXIED_GROUP = "(proxied)";
 
     private static final Set<FaultKind> INSTANCE_KINDS = Set.of(FaultKind.CRASH, FaultKind.HANG, FaultKind.OUTAGE);
@@ -53,7 +54,10 @@ public final class InjectionPoints {
 
     /** Calls {@code visitor} with each attempt under {@code root} and each of its points, in breadth-first order. */
     public static void visitPoints(TraceNode root, Collection<FaultKind> kinds, BiConsumer<TraceNode, Fault> visitor) {
-        boolean isProxied = PROXIED_GROUP.equals(root.getGroup());
+        List<String> groupWords =
+                List.of(Objects.requireNonNullElse(root.getGroup(), "").strip().split(" ", -1));
+        boolean isProxied = groupWords.get(0).equals(PROXIED_GROUP);
+        List<String> entryInstances = groupWords.subList(1, groupWords.size());
         Deque<Visit> queue = new ArrayDeque<>();
         queue.add(new Visit(root, "", null));
         while (!queue.isEmpty()) {
@@ -63,7 +67,9 @@ public final class InjectionPoints {
             if (visit.node().getKind() instanceof SpanKind.Rpc rpc) {
                 String path = pathPrefix + visit.node().getName();
                 for (FaultKind kind : kinds) {
-                    if (!isProxied || offersKind(visit.node().getName(), rpc.instance(), kind)) {
+                    if (!isProxied
+                            || (offersKind(visit.node().getName(), rpc.instance(), kind)
+                                    && !cutsClient(entryInstances, rpc.instance(), kind))) {
                         visitSubjects(
                                 kind,
                                 visit,
@@ -149,6 +155,21 @@ public final class InjectionPoints {
     /** Returns the start of the names of the calls to {@code instance}, whose protocol is plain TCP. */
     public static String formatByteStreamName(String instance) {
         return instance + ".tcp";
+    }
+
+    /** Returns whether a fault of {@code kind} in {@code instance} fails the client's own request, which no service can prevent. */
+    private static boolean cutsClient(List<String> entryInstances, String instance, FaultKind kind) {
+        return switch (kind) {
+            case CRASH, HANG -> entryInstances.contains(instance);
+            case OUTAGE ->
+                entryInstances.stream()
+                        .map(SpanNames::getServiceName)
+                        .anyMatch(SpanNames.getServiceName(instance)::equals);
+            case CRASH_DURING, CRASH_MID_RESPONSE ->
+                !entryInstances.isEmpty()
+                        && entryInstances.get(entryInstances.size() - 1).equals(instance);
+            default -> false;
+        };
     }
 
     /**

@@ -12,7 +12,7 @@ import org.ldfi.targets.http.proxy.Message;
  * @param callerInstance the instance that made the attempt, or null if its trace context does not tell
  * @param result what the caller got
  * @param handlerResult what the instance answered, or null if the request did not reach it
- * @param request the request's target, a space and its body, without UUIDs and the present time
+ * @param request the request's target, a space and its body, without UUIDs and the present time. For the client's request, the instances of its steps
  * @param response the response's body, masked in the same way
  * @param responseMessageCount the messages in the response's body, between which a crash can cut it
  */

@@ -138,7 +138,7 @@ final class EvidenceBuilder {
                 childCount,
                 0,
                 parentId == Span.NO_PARENT
-                        ? InjectionPoints.PROXIED_GROUP
+                        ? InjectionPoints.PROXIED_GROUP + " " + call.request()
                         : InjectionPoints.formatMessagesGroup(call.responseMessageCount()),
                 kind));
         refusedByName.forEach((attemptName, site) -> spans.add(new Span(

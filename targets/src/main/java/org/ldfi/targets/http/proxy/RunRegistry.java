@@ -50,7 +50,6 @@ public final class RunRegistry {
     private long outsideCommandCount;
     private boolean hasServedRequest;
     private boolean hasServedFaults;
-    private boolean hasRecoveryCall;
 
     private record RemovedRun(
             String id,
@@ -163,7 +162,8 @@ public final class RunRegistry {
         return hasServedRequest;
     }
 
-    synchronized boolean hasServedFaults() {
+    /** Returns whether a run since the start of the system has had faults. */
+    public synchronized boolean hasServedFaults() {
         return hasServedFaults;
     }
 
@@ -181,14 +181,6 @@ public final class RunRegistry {
         List<LateCall> calls = List.copyOf(lateCalls);
         lateCalls.clear();
         return calls;
-    }
-
-    /**
-     * Returns whether a call has followed a removed run with a fault in a plain TCP service. That is no {@link LateCall}: the
-     * end of the fault may have caused it, since clients resend their commands when they reconnect.
-     */
-    public synchronized boolean hasRecoveryCall() {
-        return hasRecoveryCall;
     }
 
     /** Returns the runs with a lasting fault that a call has followed since the last poll. The proxy forwarded that call. */
@@ -332,7 +324,6 @@ public final class RunRegistry {
             }
             if (run != null && hasLastingFault(run.faults())) {
                 // A rejection would keep a queue's consumer retrying during later runs.
-                hasRecoveryCall = true;
                 recoveredRunIds.add(run.id());
                 return Decision.PASS_THROUGH;
             }

@@ -49,7 +49,7 @@ class ByteStreamFaultsTest {
 
         passText(store.connectCaller(), store.acceptCaller(), fixture.formatCall("/item"));
 
-        assertThat(fixture.registry.hasRecoveryCall()).isTrue();
+        assertThat(fixture.registry.pollRecoveredRunIds()).containsExactly(fixture.run.getId());
         assertThat(fixture.registry.pollLateCalls()).isEmpty();
     }
 

@@ -131,6 +131,27 @@ class CommandCoverageTest {
         assertThat(fixture.endRun().getCalls()).map(CallRecord::path).containsExactly("db.0.tcp@1", "db.0.tcp@2");
     }
 
+    @Test
+    void wordsOfACommandAreItsBody() throws Exception {
+        passCommand(CommandNamesTest.POSTGRES_STARTUP, READY);
+        passCommand(
+                formatPostgres('P', "a\0SELECT price\0")
+                        + formatPostgres('P', "b\0SELECT stock\0")
+                        + formatPostgres('S', ""),
+                READY);
+        fixture.beginRun();
+        for (String statement : List.of("a", "b")) {
+            passCommand(
+                    formatPostgres('B', "\0" + statement + "\0")
+                            + formatPostgres('E', "\0\0\0\0\0")
+                            + formatPostgres('S', ""),
+                    READY);
+        }
+        assertThat(fixture.endRun().getCalls())
+                .map(call -> call.request().body().toStringUtf8())
+                .containsExactly("db.0.tcp.select SELECT price", "db.0.tcp.select SELECT stock");
+    }
+
     private void beginPostgresRun() throws IOException {
         passCommand(CommandNamesTest.POSTGRES_STARTUP, READY);
         fixture.beginRun();
