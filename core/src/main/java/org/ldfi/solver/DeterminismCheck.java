@@ -2,6 +2,7 @@ package org.ldfi.solver;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
@@ -88,11 +89,15 @@ public final class DeterminismCheck {
         return agrees ? null : describeConflict(experiments.getExperiment(row), first, judgement);
     }
 
-    /** Returns how a result from real time differs from the first result of {@code row}, or null if it does not. */
+    /** Returns how a result from real time is flaky or differs from the first result of {@code row}, or null. */
     @Nullable
     String findFlakiness(int row, Judgement judgement) {
         if (!judgement.isRealTime() || !experiments.isCounted(row)) {
             return null;
+        }
+        String flakiness = Objects.requireNonNull(judgement.notes()).flakiness();
+        if (flakiness != null) {
+            return flakiness;
         }
         Judgement first = experiments.getJudgement(row);
         // Another search version may check more, so only a failure that it saw must repeat.

@@ -128,6 +128,20 @@ class SearchTest {
     }
 
     @Test
+    void aFlakyAnswerConfirmsNoFinding() {
+        requestSets("c");
+        getOpenRuns().forEach(run -> applyJudgement(run, createRealTimeJudgement(CAUSE, RunNotes.NONE)));
+        reportSets("c");
+        strategy.completeSize = 2;
+
+        RunNotes flakyNotes = new RunNotes(List.of(), List.of(), "it passed in some runs");
+        getOpenRuns().forEach(run -> applyJudgement(run, createRealTimeJudgement(CAUSE, flakyNotes)));
+
+        assertThat(search.getStatus()).isEqualTo(Search.Status.FLAKY);
+        assertThat(search.getFindings()).isEmpty();
+    }
+
+    @Test
     void aServiceIsListedAsUntestedUntilItGetsAFault() {
         RunNotes notes = new RunNotes(
                 List.of(new RunNotes.Remark("a", "not called"), new RunNotes.Remark("b", "not called")),
