@@ -59,13 +59,16 @@ public final class UnreachedSteps {
 
     private void sortEndpoints(String endpoint, Set<String> visited, List<String> postorder) {
         if (visited.add(endpoint)) {
+            // Recursing inside the visitor would take a stack as deep as the product of both depths.
+            List<String> callees = new ArrayList<>();
             for (Step step : getSteps(endpoint)) {
                 step.visitSteps(nested -> {
                     if (nested.action() instanceof Action.Call call) {
-                        sortEndpoints(call.getTarget(), visited, postorder);
+                        callees.add(call.getTarget());
                     }
                 });
             }
+            callees.forEach(callee -> sortEndpoints(callee, visited, postorder));
             postorder.add(endpoint);
         }
     }

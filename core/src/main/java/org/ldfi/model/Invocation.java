@@ -1,5 +1,6 @@
 package org.ldfi.model;
 
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public record Invocation(
         FaultSet faults,
         Mode mode) {
     private static final Pattern ATTEMPT_NUMBER = Pattern.compile("@[0-9]+");
+    private static final Pattern NUMBERED_ATTEMPT_SEPARATOR = Pattern.compile("(?<=@[0-9]{1,9})/");
 
     /** The handler that served the attempt {@code path} on {@code instance}, whose span had {@code input}. */
     public record Callee(String path, String instance, String input) {}
@@ -35,7 +37,9 @@ public record Invocation(
     /** Returns the stub of the attempt {@code path}, or null if it reaches its callee. */
     public @Nullable Stub findStub(String path) {
         Stub stub = stubs.get(path);
-        return stub != null || path.indexOf('/') >= 0 ? stub : callStubs.get(getCallName(path));
+        // A call's name may hold a slash. The path of a nested attempt starts with another attempt, so it matches no
+        // call.
+        return stub != null ? stub : callStubs.get(getCallName(path));
     }
 
     public Invocation withMode(Mode newMode) {
@@ -62,6 +66,20 @@ public record Invocation(
     /** Returns {@code attemptPath} without any {@code @NUMBER}. */
     public static String getCallPath(String attemptPath) {
         return ATTEMPT_NUMBER.matcher(attemptPath).replaceAll("");
+    }
+
+    /** Returns the names of the attempts of {@code attemptPath}. If they are numbered, a slash inside a name does not divide it. */
+    public static List<String> splitPath(String attemptPath) {
+        return List.of(
+                ATTEMPT_NUMBER.matcher(attemptPath).find()
+                        ? NUMBERED_ATTEMPT_SEPARATOR.split(attemptPath, -1)
+                        : attemptPath.split("/", -1));
+    }
+
+    /** Returns the name of the last attempt of {@code attemptPath}. */
+    public static String getAttemptName(String attemptPath) {
+        List<String> names = splitPath(attemptPath);
+        return names.get(names.size() - 1);
     }
 
     /** Returns {@code attemptName} without its {@code @NUMBER}. */

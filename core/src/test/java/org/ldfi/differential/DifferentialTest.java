@@ -60,7 +60,7 @@ class DifferentialTest {
     }
 
     private static void checkTransparentCases(LongFunction<DifferentialCase> generator) {
-        List<DifferentialCase.Summary> summaries = LongStream.range(0, CASE_COUNT / 25)
+        List<DifferentialCase.Summary> summaries = LongStream.range(0, CASE_COUNT / 20)
                 .parallel()
                 .mapToObj(generator)
                 .map(each -> each.withOpacity(Opacity.TRANSPARENT)

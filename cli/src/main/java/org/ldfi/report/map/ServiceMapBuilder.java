@@ -16,6 +16,7 @@ import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Invocation;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.trace.CallSite;
@@ -48,7 +49,7 @@ public final class ServiceMapBuilder {
         this.graph = graph;
         for (CallSite call : graph.getCalls()) {
             Tally tally = getTally(call.toService());
-            int depth = (int) call.path().chars().filter(code -> code == '/').count();
+            int depth = Invocation.splitPath(call.path()).size() - 1;
             tally.depth = tally.depth == null ? depth : Math.min(tally.depth, depth);
             for (FaultKind kind : FaultKind.values()) {
                 boolean isOffered = kind != FaultKind.PARTITION || depth > 0;

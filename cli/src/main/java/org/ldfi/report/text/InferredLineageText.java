@@ -94,9 +94,15 @@ public record InferredLineageText(CampaignDirectory directory, Summary summary) 
         } else {
             callPaths = List.of(fault.subject().replaceAll("@[0-9]+(/|$)", "$1"));
         }
-        return callPaths.stream()
-                .anyMatch(path ->
-                        handler.getCallPathsList().contains(path.substring(0, Math.max(0, path.lastIndexOf('/')))));
+        return callPaths.stream().map(this::findCallerPath).anyMatch(handler.getCallPathsList()::contains);
+    }
+
+    /** A call's name may hold a slash, so the caller is the handler with the longest prefix of {@code callPath}. */
+    private String findCallerPath(String callPath) {
+        String prefix = callPath.substring(0, Math.max(0, callPath.lastIndexOf('/')));
+        boolean isHandler = summary.getHandlersList().stream()
+                .anyMatch(handler -> handler.getCallPathsList().contains(prefix));
+        return prefix.isEmpty() || isHandler ? prefix : findCallerPath(prefix);
     }
 
     /** Inputs under which a handler behaves alike share one description. */

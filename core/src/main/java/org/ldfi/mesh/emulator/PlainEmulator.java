@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import org.ldfi.mesh.Action;
 import org.ldfi.mesh.Expectation;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.service.CompiledMesh;
@@ -17,7 +18,7 @@ import org.ldfi.model.TargetException;
 
 /**
  * Runs a mesh, and reports only what a proxy and a tracing agent would see: the root, attempts and handlers. Without
- * noise it declares all {@link Promises}, and so reports the accesses to counters too. Any number of
+ * noise it declares the {@link Promises} that the mesh keeps, and so reports the accesses to counters too. Any number of
  * threads may share one instance.
  */
 public final class PlainEmulator implements Target {
@@ -34,11 +35,22 @@ public final class PlainEmulator implements Target {
         this.noisePercent = noisePercent;
         this.promises = noisePercent > 0
                 ? Promises.NONE
-                : Promises.of(
+                : new Promises(
+                        true,
+                        !hasRace(mesh),
                         compiled.listCounterNames(),
                         mesh.expectation().counters().stream()
                                 .map(Expectation.CounterBound::counter)
                                 .toList());
+    }
+
+    /** A race or a hedged call acts on which of its attempts ends first. */
+    private static boolean hasRace(Mesh mesh) {
+        List<Action> actions = new ArrayList<>();
+        mesh.visitSteps(step -> actions.add(step.action()));
+        return actions.stream()
+                .anyMatch(action -> (action instanceof Action.Parallel parallel && parallel.isRace())
+                        || (action instanceof Action.Call call && call.hedgeDelayMs() != null));
     }
 
     public Emulator getEmulator() {

@@ -76,8 +76,12 @@ final class FormulaGoal implements Goal {
     @Override
     public void acceptProof(IntList excluded) {
         IntStream someIsOff = workspace.scenario.getInjectedFaults().intStream().map(fault -> -getVariable(fault));
-        clauses.add(IntStream.concat(someIsOff, excluded.intStream().map(this::getVariable))
-                .toArray());
+        // At the crash limit, the variables of instances are excluded too. They are no faults, and limitCount covers
+        // their crashes.
+        IntStream someIsOn = excluded.intStream()
+                .filter(fault -> workspace.graph.findCrashCounter(fault) == null)
+                .map(this::getVariable);
+        clauses.add(IntStream.concat(someIsOff, someIsOn).toArray());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import com.google.protobuf.MessageLite;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -42,10 +43,14 @@ final class ProbePlanner {
     /** The same with no packs. The scripts do not divide evenly, so a job makes a few more probes than it aims for. */
     private static final int WARM_PROBE_PERCENT = 92;
 
+    /** The probes of one job. The rest of the 64 MiB of a task's result is for packs. */
+    private static final long MAX_BYTE_COUNT = 48 << 20;
+
     private final Workspace workspace;
     private final Job job;
     private final Map<Rule, HandlerScripts> scriptsByHandler = new LinkedHashMap<>();
     private boolean hasWarmScripts;
+    private long byteCount;
 
     ProbePlanner(Workspace workspace, Job job) {
         this.workspace = workspace;
@@ -81,12 +86,15 @@ final class ProbePlanner {
 
     /** Adds the probes for the job's part of {@code proposals} to {@code answer}. */
     void planProbes(List<WitnessPathMap.Proposal> proposals, JobAnswer.Builder answer) {
-
+        answer.getProbesList().forEach(this::countBytes);
         for (WitnessPathMap.Proposal proposal : proposals) {
             if (Parts.containsHypothesis(job, proposal) && isProbed(proposal)) {
                 HandlerScripts scripts = getScripts(proposal);
                 ProbePlan.Script script = scripts.createScript(proposal.witnessPath());
-                scripts.addScript(script);
+                if (!scripts.getScripts().contains(script)) {
+                    countBytes(script);
+                    scripts.addScript(script);
+                }
                 answer.addProbedKeys(workspace.domain.getProbedKey(proposal.hypothesisKey()))
                         .addProbedKeys(workspace.domain.getProbedKey(hashScript(proposal.hypothesisKey(), script)));
             }
@@ -107,11 +115,22 @@ final class ProbePlanner {
                     durationMs = 0;
                     handler = null;
                 }
-                handler = handler == null ? probe.addHandlersBuilder().mergeFrom(scripts.buildHeader()) : handler;
+                if (handler == null) {
+                    ProbePlan.Handler header = scripts.buildHeader();
+                    countBytes(header);
+                    handler = probe.addHandlersBuilder().mergeFrom(header);
+                }
                 handler.addScripts(script);
                 spanCount += scripts.estimateSpanCount(script);
                 durationMs += scripts.estimateDurationMs(script);
             }
+        }
+    }
+
+    private void countBytes(MessageLite message) {
+        byteCount += message.getSerializedSize();
+        if (byteCount > MAX_BYTE_COUNT) {
+            throw new BoundsTooLargeException("the probes of one job exceed " + MAX_BYTE_COUNT + " bytes");
         }
     }
 

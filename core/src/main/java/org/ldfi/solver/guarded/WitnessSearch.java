@@ -17,6 +17,9 @@ final class WitnessSearch {
     /** A probe reaches the same hypothesis without waiting for long timeouts. */
     private static final long MAX_WITNESSED_PROBE_MS = 3000;
 
+    /** So few hypotheses of one rule cost little to observe, however few the sets are. */
+    private static final int MIN_HYPOTHESIS_LIMIT = 1000;
+
     private final Workspace workspace;
     private final Job job;
     private final CandidateSet candidates;
@@ -41,12 +44,25 @@ final class WitnessSearch {
             return BranchAndBound.search(
                     workspace, new AnyHypothesisGoal(workspace, job, candidates), job, workspace.getAllClasses());
         }
+        try {
+            return findWithBounds(isSmall, answer);
+        } catch (BoundsTooLargeException exception) {
+            // A plan proves nothing, and still packs the listed witnesses.
+            answer.clearProbes().clearProbedKeys().setIsAbandoned(!job.getPlansOnly());
+            return List.of();
+        }
+    }
+
+    private List<Subproblem> findWithBounds(boolean isSmall, JobAnswer.Builder answer) {
         WitnessPathMap witnessPaths = WitnessPathMap.getWitnessPathMap(workspace, job);
         if (job.hasSubproblem()) {
             return HypothesisGoal.searchRules(workspace, job, witnessPaths, candidates, rule -> true);
         }
         answer.setHasWidenedGuards(
                 answer.getHasWidenedGuards() || !witnessPaths.getWidenedRules().isEmpty());
+        if (job.hasPacking()) {
+            checkHypothesisCounts(witnessPaths);
+        }
         ProbePlanner probes = new ProbePlanner(workspace, job);
         if (witnessPaths.getProposals().stream().anyMatch(probes::isProbed)) {
             // The searches wait for a later round, which knows more.
@@ -76,6 +92,21 @@ final class WitnessSearch {
             return List.of();
         }
         return searchAllRules(planner, witnessPaths, answer);
+    }
+
+    /**
+     * Probes and packs observe hypotheses that no set in scope reaches, and each reveals further ones. If a rule has more of them
+     * than there are sets, running every set costs less. A widened rule has its own limit.
+     */
+    private void checkHypothesisCounts(WitnessPathMap witnessPaths) {
+        double maxCount =
+                MIN_HYPOTHESIS_LIMIT + workspace.domain.classes().size() * workspace.estimateSetCount(job.getSize());
+        for (Rule rule : workspace.graph.getRules()) {
+            if (witnessPaths.getHypothesisKeys(rule).size() > maxCount
+                    && !witnessPaths.getWidenedRules().contains(rule)) {
+                throw new BoundsTooLargeException("the hypotheses of one rule exceed " + maxCount);
+            }
+        }
     }
 
     /** The first findings depend on the client's rules, and each set that loses its evidence takes a run of its own. */

@@ -18,6 +18,7 @@ import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
+import org.ldfi.lineage.graph.WorkMeter;
 import org.ldfi.model.Fault;
 import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
@@ -40,6 +41,9 @@ final class Workspace {
         FAIL,
         UNDETERMINED
     }
+
+    /** About 10 CPU seconds for the bounds of one rule. The work counts each combination, and so limits their memory too. */
+    private static final long MAX_RULE_WORK = 50_000_000;
 
     final SearchOptions options;
     final Lineage.Domain domain;
@@ -101,6 +105,8 @@ final class Workspace {
     /**
      * Visits the rules whose bounds all jobs share. Each job of a batch starts at another rule, so that the jobs in one
      * process divide the work of filling the cache.
+     *
+     * @throws BoundsTooLargeException if one visit exceeds {@link #MAX_RULE_WORK}
      */
     void visitSharedRules(Job job, BiConsumer<Rule, Site> visitor) {
         if (!sites.isUniform()) {
@@ -114,10 +120,10 @@ final class Workspace {
         for (int index = rules.size() - 1; index >= 0; index--) {
             Rule rule = rules.get((int) ((offset + index) % rules.size()));
             if (scenario.hashDecisions(rule, site, 0) == 0) {
-                scenario.getMeter().runUncounted(() -> {
-                    visitor.accept(rule, site);
-                    return rule;
-                });
+                WorkMeter meter = scenario.getMeter();
+                if (!meter.runUncounted(() -> meter.runWithinLimit(MAX_RULE_WORK, () -> visitor.accept(rule, site)))) {
+                    throw new BoundsTooLargeException("the work of one rule exceeds " + MAX_RULE_WORK);
+                }
             }
         }
     }

@@ -9,11 +9,15 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.differential.SimulatedCampaign;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.mesh.generator.HostileMeshGenerator;
+import org.ldfi.meshfile.MeshFile;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.Search;
@@ -39,6 +43,27 @@ class FormulaTest {
         SearchOptions options = new OptionsBuilder(mesh.requests(), MAX_FAULTS)
                 .setMaxCrashes(seed % 4 == 0 ? 1 : MAX_FAULTS)
                 .build();
+        checkFormula(mesh, options, seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void crashLimitCoversMidRunCrashes(int maxCrashes) throws TimeoutException {
+        Mesh mesh = MeshFile.parse("""
+                version: 1
+                entry: {call: front.get, attempts: 2}
+                services:
+                  front: {replicas: 2, endpoints: {get: {}}}
+                """, "test mesh");
+        List<FaultKind> kinds = List.of(FaultKind.CRASH, FaultKind.DROP_REQUEST, FaultKind.CRASH_DURING);
+        SearchOptions options = new OptionsBuilder(mesh.requests(), MAX_FAULTS)
+                .setFilter(new FaultFilter(kinds, List.of(), List.of()))
+                .setMaxCrashes(maxCrashes)
+                .build();
+        checkFormula(mesh, options, 1);
+    }
+
+    private static void checkFormula(Mesh mesh, SearchOptions options, long seed) throws TimeoutException {
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
         Emulator emulator = new Emulator(mesh);
         new SimulatedCampaign(search, () -> emulator, seed).runToEnd(unused -> {});

@@ -3,6 +3,7 @@ package org.ldfi.solver.inferred;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Probe;
 import org.ldfi.model.Promises;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
@@ -83,7 +85,24 @@ class InferredSearchTest {
                         + calls,
                 "rows: {replicas: 30, endpoints: {get: {}}}, hedger: {endpoints: {get: {steps: ["
                         + "{call: rows.get, attempts: 3, hedge_delay_ms: 5, timeout_ms: 20}]}}}");
-        Search search = runSearch(mesh, new PlainEmulator(mesh, 0), 3, Search.UNLIMITED_EXPERIMENTS);
+        PlainEmulator emulator = new PlainEmulator(mesh, 0);
+        Target falselyDeclaring = new Target() {
+            @Override
+            public Evidence run(Experiment experiment) throws TargetException {
+                return emulator.run(experiment).withPromises(Promises.of(List.of(), List.of()));
+            }
+
+            @Override
+            public boolean offersProbes() {
+                return true;
+            }
+
+            @Override
+            public Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {
+                return emulator.runProbe(probe);
+            }
+        };
+        Search search = runSearch(mesh, falselyDeclaring, 3, Search.UNLIMITED_EXPERIMENTS);
         assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
         assertThat(search.getMode()).isEqualTo(SearchOptions.Mode.WHOLE_RUN);
         assertThat(search.getNotices()).anyMatch(notice -> notice.contains("because of hedger: "));

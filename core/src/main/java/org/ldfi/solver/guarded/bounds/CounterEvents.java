@@ -18,6 +18,9 @@ final class CounterEvents {
     private static final CounterEvent[] NONE = {};
     private static final long AFTER_FINAL_TESTS_MS = 2 * Derivation.NEVER_MS;
 
+    /** A count of additions saturates here, and then allows every test to be true. It bounds the memory of one bound. */
+    private static final int MAX_ADDITION_COUNT = 128;
+
     /** The result of a combination in which a false test certainly sees too many additions. */
     static final CounterEvents INFEASIBLE = new CounterEvents(NONE);
 
@@ -51,7 +54,14 @@ final class CounterEvents {
                     new CounterEvent(counter, CounterEvent.Type.FALSE_TEST, threshold, threshold - 1, timeMs, 0, 0));
         }
         return new CounterEvents(
-                new CounterEvent(counter, CounterEvent.Type.TRUE_TEST, 0, threshold, 0, timeMs, timeMs),
+                new CounterEvent(
+                        counter,
+                        CounterEvent.Type.TRUE_TEST,
+                        0,
+                        Math.min(threshold, MAX_ADDITION_COUNT),
+                        0,
+                        timeMs,
+                        timeMs),
                 new CounterEvent(counter, CounterEvent.Type.REACHED, 0, threshold, 0, timeMs, timeMs));
     }
 
@@ -93,9 +103,13 @@ final class CounterEvents {
                 .filter(event -> event.type() == CounterEvent.Type.ADDITION)
                 .map(event -> event.with(0, 0, AFTER_FINAL_TESTS_MS, AFTER_FINAL_TESTS_MS))
                 .distinct()
-                .flatMap(event -> Collections.nCopies(event.counter().getMaxThreshold(), event).stream())
+                .flatMap(event -> Collections.nCopies(getSaturatedCount(event.counter()), event).stream())
                 .toArray(CounterEvent[]::new);
         return additions.length == 0 ? null : new CounterEvents(additions);
+    }
+
+    private static int getSaturatedCount(Counter counter) {
+        return Math.min(counter.getMaxThreshold(), MAX_ADDITION_COUNT);
     }
 
     boolean covers(CounterEvents other) {
@@ -224,7 +238,7 @@ final class CounterEvents {
         for (long[] column : times) {
             Arrays.sort(column);
         }
-        int keptCount = Math.min(end - start, first.counter().getMaxThreshold());
+        int keptCount = Math.min(end - start, getSaturatedCount(first.counter()));
         for (int index = 0; index < keptCount; index++) {
             events[size + index] = first.with(0, times[0][index], times[1][index], times[2][index]);
         }

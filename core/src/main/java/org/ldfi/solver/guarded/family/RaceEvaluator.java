@@ -3,6 +3,7 @@ package org.ldfi.solver.guarded.family;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
@@ -14,6 +15,9 @@ import org.ldfi.solver.guarded.family.Runs.Span;
 
 /** The rule of {@link RaceTally}, applied to ranges of durations. It is exact if each range is one value. */
 final class RaceEvaluator {
+    /** The combinations of a race are exponential in its branches. A step allocates up to two nodes, so these take about 100 MB. */
+    private static final int MAX_STEP_COUNT = 400_000;
+
     private final ResultTable results;
     private final Evaluator evaluator;
 
@@ -47,6 +51,7 @@ final class RaceEvaluator {
         private final RunTable ends;
         private final RunTable combinations = new RunTable(4);
         private final List<Started> started = new ArrayList<>();
+        private int stepCount;
 
         Enumeration(SpanKind.Race kind, Function<SpanKind.Race.Branch, RunTable> evaluateBranch, RunTable ends) {
             this.kind = kind;
@@ -76,6 +81,7 @@ final class RaceEvaluator {
                 tables[position] = table;
             }
             for (int entry = 0; entry < table.size; entry++) {
+                countStep();
                 int result = table.getResult(entry);
                 if (evaluator.fitsRegions(mask + table.runs[entry].mask)) {
                     int rank =
@@ -127,6 +133,7 @@ final class RaceEvaluator {
                     .addDelays(offsetMs, 0);
             int certainRank = winner.rank;
             for (Started other : started) {
+                countStep();
                 if (!other.branch.equals(winner.branch)) {
                     certainRank = other.getMaxEndMs() <= fromMs ? Math.max(certainRank, other.rank) : certainRank;
                     long otherOffsetMs = other.branch.offsetMs();
@@ -163,6 +170,7 @@ final class RaceEvaluator {
             int result = kind.failureResult() == null ? Derivation.UNKNOWN : results.getId(kind.failureResult());
             Runs joined = null;
             for (Started each : started) {
+                countStep();
                 result = RaceTally.isFailureSource(kind, each.branch) ? each.result : result;
                 joined = evaluator.composeRuns(
                         Operator.PARALLEL,
@@ -174,6 +182,15 @@ final class RaceEvaluator {
             }
             if (joined != null) {
                 addEnd(joined.minMs >= Derivation.NEVER_MS ? Derivation.UNKNOWN : result, joined);
+            }
+        }
+
+        /** Counts one step against the limits of this race and of the whole evaluation. */
+        private void countStep() {
+            RunTable firstBranch = Objects.requireNonNull(tables[0]);
+            evaluator.checkWidth(RunTable.of(0, firstBranch.runs[0]));
+            if (++stepCount > MAX_STEP_COUNT) {
+                throw new Evaluator.TooWideException(combinations.size > 0 ? combinations : firstBranch);
             }
         }
 

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.ldfi.model.Invocation;
 import org.ldfi.solver.inferred.fit.Row;
 import org.ldfi.solver.inferred.model.Decision;
@@ -69,7 +71,7 @@ final class Routing implements Stage {
                 }
                 Site child = knowledge.internChild(site, step.name(), instance, action.subject());
                 Invocation.Callee first = Objects.requireNonNull(child.getCallee());
-                String path = first.path().substring(0, first.path().lastIndexOf('/') + 1) + step.name();
+                String path = replaceLastAttempt(first.path(), step.name());
                 if (!path.equals(first.path())) {
                     HandlerRecord record = knowledge.getRecord(child);
                     List<Row> cover = coversByRecord.computeIfAbsent(record, this::coverAttempts);
@@ -85,6 +87,13 @@ final class Routing implements Stage {
                 }
             }
         }
+    }
+
+    /** Requires that {@code path} ends with an attempt of the same call as {@code attemptName}, which may hold a slash. */
+    static String replaceLastAttempt(String path, String attemptName) {
+        return path.replaceFirst(
+                Pattern.quote(Invocation.getCallName(attemptName)) + "(@[^@/]*)?$",
+                Matcher.quoteReplacement(attemptName));
     }
 
     private void askRow(Round round, Script script, Row row) {

@@ -1,0 +1,59 @@
+package org.ldfi.solver.guarded;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.ldfi.differential.OptionsBuilder;
+import org.ldfi.differential.TaskExecutor;
+import org.ldfi.differential.TaskQueue;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.meshfile.MeshFile;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.TaskResult;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+
+class AnswerSizeTest {
+    private static final String CALL = "{call: store.put, attempts: 2, name: put-the-row-with-a-rather-long-name-%d}";
+    private static final String MESH = """
+            version: 1
+            entry: {call: batch.run, timeout_ms: 1000000000}
+            services:
+              store: {replicas: 2, endpoints: {put: {}}}
+              batch: {endpoints: {run: {steps: [%s]}}}
+            """;
+
+    /** Each probe repeats the default stubs of all calls, so the probes grow with the square of their number. */
+    @Test
+    void jobIsAbandonedBeforeItsProbesExceedTheLimitOfAResult() {
+        String calls = IntStream.range(0, 3000).mapToObj(CALL::formatted).collect(joining(", "));
+        Mesh mesh = MeshFile.parse(MESH.formatted(calls), "test mesh");
+        Emulator emulator = new Emulator(mesh);
+        SearchOptions options =
+                new OptionsBuilder(mesh.requests(), 1).setWorkerCount(1).build();
+        Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
+        SearchWorker worker = new SearchWorker(options);
+        TaskQueue queue = new TaskQueue();
+        search.setTaskListener(queue);
+
+        JobAnswer answer = JobAnswer.getDefaultInstance();
+        while (!answer.getIsAbandoned()) {
+            int version = worker.getLineageVersion();
+            worker.mergeDeltas(version, search.getDeltas(version, search.getLineageVersion()));
+            TaskResult result = TaskExecutor.executeTask(worker, () -> emulator, queue.takeFirst(), 0);
+            if (result instanceof TaskResult.Solved solved) {
+                assertThat(solved.answer().size()).isLessThan(64 << 20);
+                answer = SolverCodec.parseMessage(JobAnswer.parser(), solved.answer());
+            }
+            search.applyResult(result);
+        }
+
+        assertThat(search.getStatus()).isEqualTo(Search.Status.RUNNING);
+        assertThat(queue.isEmpty()).as("no job of the next method is open").isFalse();
+    }
+}
