@@ -37,6 +37,13 @@ public final class Futures {
                 : failure;
     }
 
+    /** Returns whether {@code failure} or one of its causes is an {@link OutOfMemoryError}. */
+    public static boolean isOutOfMemory(Throwable failure) {
+        // The heap may still be full, so this allocates nothing.
+        Throwable cause = failure.getCause();
+        return failure instanceof OutOfMemoryError || (cause != null && isOutOfMemory(cause));
+    }
+
     /** Returns an unexpected exception's type and message, and where it was thrown. */
     public static String describeFailure(Throwable failure) {
         StackTraceElement[] frames = failure.getStackTrace();

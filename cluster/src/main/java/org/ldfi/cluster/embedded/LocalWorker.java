@@ -24,7 +24,7 @@ public final class LocalWorker implements AutoCloseable {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
     public LocalWorker(WorkerOptions options, WorkerService service, TargetProvider targetProvider) {
-        worker = new Worker(options, service, targetProvider, loop, executor);
+        worker = new Worker(options, service, targetProvider, loop, this::executeTask);
         Futures.forwardOutcome(worker.getTermination(), termination);
         Futures.observeOutcome(loop.getFailure(), (failure, ignored) -> termination.completeExceptionally(failure));
         worker.start();
@@ -35,15 +35,29 @@ public final class LocalWorker implements AutoCloseable {
         return termination;
     }
 
+    /** An error that escapes a task would hold its slot for good, so it fails the worker. */
+    private void executeTask(Runnable task) {
+        executor.execute(() -> {
+            try {
+                task.run();
+            } catch (Error error) {
+                termination.completeExceptionally(error);
+            }
+        });
+    }
+
     /** Shuts the worker down cleanly, and closes its targets. */
     @Override
     public void close() {
-        worker.shutdown()
-                .completeOnTimeout(null, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                .join();
-        loop.close();
-        if (!Threads.awaitTermination(executor, TASK_TIMEOUT_MS)) {
-            executor.shutdownNow();
+        try {
+            worker.shutdown()
+                    .completeOnTimeout(null, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join();
+        } finally {
+            loop.close();
+            if (!Threads.awaitTermination(executor, TASK_TIMEOUT_MS)) {
+                executor.shutdownNow();
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.worker.WorkerOptions;
 import org.ldfi.cluster.client.RemoteCluster;
@@ -40,6 +41,7 @@ public record WorkerNode(
 
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
     private static final long CHECK_INTERVAL_MS = 250;
+    private static final long RESTART_DELAY_MS = 1_000;
 
     /** Works until {@code stop} is counted down or the operator retires this worker. */
     public void run(CountDownLatch stop) throws IOException, InterruptedException {
@@ -56,9 +58,37 @@ public record WorkerNode(
         try (WorkerMetrics metrics = metricsAddress == null
                 ? null
                 : new WorkerMetrics(metricsAddress, directory.loadCredentials(Role.WORKER))) {
-            while (runEpoch(options, metrics, stop)) {
-                LOGGER.warn("the cluster was recovered or restored; discarding every task and starting again");
+            boolean wasHeapExhausted = false;
+            while (stop.getCount() > 0) {
+                try {
+                    if (wasHeapExhausted) {
+                        // The tasks of the closed worker may still be releasing their memory.
+                        Thread.sleep(RESTART_DELAY_MS);
+                        LOGGER.warn("the heap was exhausted; discarding every task and starting again");
+                        wasHeapExhausted = false;
+                    }
+                    if (!runEpochOrThrowHeapError(options, metrics, stop)) {
+                        return;
+                    }
+                    LOGGER.warn("the cluster was recovered or restored; discarding every task and starting again");
+                } catch (OutOfMemoryError error) {
+                    // A task that fills the heap can fail any thread's allocation. This handler must not allocate.
+                    wasHeapExhausted = true;
+                }
             }
+        }
+    }
+
+    private boolean runEpochOrThrowHeapError(
+            WorkerOptions options, @Nullable WorkerMetrics metrics, CountDownLatch stop)
+            throws IOException, InterruptedException {
+        try {
+            return runEpoch(options, metrics, stop);
+        } catch (RuntimeException exception) {
+            if (Futures.isOutOfMemory(exception)) {
+                throw new OutOfMemoryError(exception.getMessage());
+            }
+            throw exception;
         }
     }
 

@@ -58,7 +58,7 @@ public final class FailureWitnesses {
                 || membership
                         .streamMembers()
                         .noneMatch(member -> findSeparation(member, witness).compareTo(separation) > 0
-                                && targetChecks.getProblem(member.getWorkerId()).isEmpty());
+                                && !targetChecks.isUnableToRun(member.getWorkerId()));
     }
 
     /** Records a failure of {@code experiment} on {@code worker}, and returns false if another worker must repeat it. */

@@ -145,12 +145,10 @@ final class ReportHandler {
         if (search.getStatus() == Search.Status.NONDETERMINISTIC) {
             campaign.endCampaign(
                     StopReason.STOP_REASON_NONDETERMINISTIC, Objects.toString(search.getNondeterminism()), step);
-            return isFirst ? Disposition.DISPOSITION_COUNTED : Disposition.DISPOSITION_CONFLICT;
-        }
-        if (ProgressSampler.isDue(record, campaign.getElapsedMs(step.timeMs()))) {
+        } else if (ProgressSampler.isDue(record, campaign.getElapsedMs(step.timeMs()))) {
             ProgressSampler.addSample(record, search, campaign.getElapsedMs(step.timeMs()));
         }
-        return Disposition.DISPOSITION_COUNTED;
+        return isFirst ? Disposition.DISPOSITION_COUNTED : Disposition.DISPOSITION_CONFLICT;
     }
 
     private void applyFailure(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {

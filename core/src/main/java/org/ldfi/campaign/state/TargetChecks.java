@@ -34,19 +34,16 @@ public final class TargetChecks {
 
     private final TargetCheckRecord.Builder record;
     private final CampaignSummary.Builder summary;
-    /** The problem of each checked worker, which is empty if its last run showed a correct target. */
-    private final Map<String, String> problemsByWorkerId = new LinkedHashMap<>();
+    private final Map<String, WorkerCheck> checksByWorkerId = new LinkedHashMap<>();
 
     TargetChecks(TargetCheckRecord initialRecord, CampaignSummary.Builder summary) {
         this.record = initialRecord.toBuilder().clearWorkers();
         this.summary = summary;
-        initialRecord
-                .getWorkersList()
-                .forEach(check -> problemsByWorkerId.put(check.getWorkerId(), check.getProblem()));
+        initialRecord.getWorkersList().forEach(check -> checksByWorkerId.put(check.getWorkerId(), check));
     }
 
     public boolean isChecked(String workerId) {
-        return problemsByWorkerId.containsKey(workerId);
+        return checksByWorkerId.containsKey(workerId);
     }
 
     /** Returns whether any run of the campaign has passed, on any worker. */
@@ -66,7 +63,12 @@ public final class TargetChecks {
 
     /** Returns the problem of a worker whose report was refused. */
     public String getProblem(String workerId) {
-        return problemsByWorkerId.getOrDefault(workerId, "");
+        return getCheck(workerId).getProblem();
+    }
+
+    /** Returns whether the worker has failed to run the target so often in a row that no result waits for it. */
+    boolean isUnableToRun(String workerId) {
+        return getCheck(workerId).getProblemCount() >= FailedAttempts.REQUIRED_FAILURE_COUNT;
     }
 
     /** Returns the members that are not checked. The final verdict waits for them, as they may have another version. */
@@ -84,7 +86,7 @@ public final class TargetChecks {
 
     /** Forgets the checks before a campaign continues, because the machines may have changed since. */
     void resetChecks() {
-        problemsByWorkerId.clear();
+        checksByWorkerId.clear();
     }
 
     void setVersionChosen(boolean isChosen) {
@@ -136,10 +138,13 @@ public final class TargetChecks {
     @Nullable
     Disposition checkReport(TaskReport report, String workerId, Membership membership) {
         FailureKind kind = report.getFailure().getKind();
+        if (kind == FailureKind.FAILURE_KIND_LIMIT_EXCEEDED && isLeftOut(workerId, membership)) {
+            return Disposition.DISPOSITION_CONTROL_FAILED;
+        }
         boolean hasControlFailed =
                 report.getTaskId() == CONTROL_TASK_ID && report.hasFailure() && kind != FailureKind.FAILURE_KIND_WORKER;
         if (kind == FailureKind.FAILURE_KIND_INFRASTRUCTURE || hasControlFailed) {
-            problemsByWorkerId.put(workerId, report.getFailure().getMessage());
+            recordProblem(workerId, false, report.getFailure().getMessage());
             return null;
         }
         JudgementMessage own = report.getResult().getRan().getJudgement();
@@ -155,17 +160,21 @@ public final class TargetChecks {
         }
         if (hasOwnPass || (report.hasControl() && isPass(report.getControl()))) {
             record.setHasPassed(true).putAllBuildChecksums(report.getBuildChecksumsMap());
-            problemsByWorkerId.put(workerId, "");
+            checksByWorkerId.put(
+                    workerId, WorkerCheck.newBuilder().setWorkerId(workerId).build());
             return null;
         }
         if (!report.hasControl()) {
             return null;
         }
-        problemsByWorkerId.put(
-                workerId, "its control run failed: " + report.getControl().getReason());
+        recordProblem(
+                workerId, true, "its control run failed: " + report.getControl().getReason());
         boolean failsEverywhere = !record.getHasPassed()
                 && membership.getMemberCount() >= membership.getMinWorkers()
-                && findUncheckedMembers(membership).isEmpty();
+                && membership
+                        .streamMembers()
+                        .map(WorkerIdentity::getWorkerId)
+                        .allMatch(id -> isUnableToRun(id) || getCheck(id).getHasAnswered());
         return failsEverywhere ? null : Disposition.DISPOSITION_CONTROL_FAILED;
     }
 
@@ -183,10 +192,12 @@ public final class TargetChecks {
     /** Names the workers that are left out, unless the target fails on all of them. */
     List<String> listNotices() {
         List<String> notices = new ArrayList<>();
-        if (problemsByWorkerId.containsValue("") && summary.getStopReason() != StopReason.STOP_REASON_MIXED_VERSIONS) {
-            problemsByWorkerId.forEach((workerId, problem) -> {
-                if (!problem.isEmpty()) {
-                    notices.add("worker " + workerId + " was left out: " + problem);
+        if (checksByWorkerId.values().stream()
+                        .anyMatch(check -> check.getProblem().isEmpty())
+                && summary.getStopReason() != StopReason.STOP_REASON_MIXED_VERSIONS) {
+            checksByWorkerId.forEach((workerId, check) -> {
+                if (!check.getProblem().isEmpty()) {
+                    notices.add("worker " + workerId + " was left out: " + check.getProblem());
                 }
             });
         }
@@ -199,10 +210,7 @@ public final class TargetChecks {
     }
 
     TargetCheckRecord toRecord() {
-        TargetCheckRecord.Builder copy = record.clone();
-        problemsByWorkerId.forEach((workerId, problem) ->
-                copy.addWorkers(WorkerCheck.newBuilder().setWorkerId(workerId).setProblem(problem)));
-        return copy.build();
+        return record.clone().addAllWorkers(checksByWorkerId.values()).build();
     }
 
     static boolean isPass(JudgementMessage judgement) {
@@ -219,13 +227,39 @@ public final class TargetChecks {
             summary.setTargetVersion(version);
             record.setPinningWorkerId(workerId);
         } else if (!version.equals(summary.getTargetVersion())) {
-            problemsByWorkerId.put(
+            recordProblem(
                     workerId,
+                    false,
                     "the target reports " + describeVersion(version) + ", but the campaign has "
                             + describeVersion(summary.getTargetVersion()));
             return false;
         }
         return true;
+    }
+
+    /** Returns whether the worker's last run showed a problem, and that of some member did not. */
+    private boolean isLeftOut(String workerId, Membership membership) {
+        return !getProblem(workerId).isEmpty()
+                && membership
+                        .streamMembers()
+                        .map(WorkerIdentity::getWorkerId)
+                        .anyMatch(id -> isChecked(id) && getProblem(id).isEmpty());
+    }
+
+    private WorkerCheck getCheck(String workerId) {
+        return checksByWorkerId.getOrDefault(workerId, WorkerCheck.getDefaultInstance());
+    }
+
+    private void recordProblem(String workerId, boolean hasAnswered, String problem) {
+        int problemCount = getCheck(workerId).getProblemCount() + 1;
+        checksByWorkerId.put(
+                workerId,
+                WorkerCheck.newBuilder()
+                        .setWorkerId(workerId)
+                        .setProblem(problem)
+                        .setProblemCount(problemCount)
+                        .setHasAnswered(hasAnswered)
+                        .build());
     }
 
     private static String describeVersion(String version) {

@@ -11,6 +11,12 @@ final class MemoryGovernor {
     /** Above this, G1 lacks the free space to collect concurrently, and stops the process for seconds. */
     private static final double MAX_LIVE_FRACTION = 0.7;
 
+    /**
+     * Above this, the survivors of the young generation no longer fit, so every collection is a full one and frees less
+     * than the last. The worker could then not poll in time, long before a window of collection time shows it.
+     */
+    private static final double EXHAUSTED_LIVE_FRACTION = 0.97;
+
     private static final long QUIET_PERIOD_MS = 20_000;
     /** Loading a large campaign takes seconds, so it is tried less often than another slot. */
     private static final long CAMPAIGN_QUIET_PERIOD_MS = 60_000;
@@ -69,12 +75,13 @@ final class MemoryGovernor {
     /** Samples the heap, and adjusts the slot limit. */
     Pressure checkHeap() {
         long nowMs = loop.getTimeMs();
-        if (heap.pollLiveFraction().orElse(0) > MAX_LIVE_FRACTION) {
+        double liveFraction = heap.pollLiveFraction().orElse(0);
+        if (liveFraction > MAX_LIVE_FRACTION) {
             if (!isShort || slotLimit > 1) {
                 startWindow();
             }
             lowerLimit();
-            return isThrashing(nowMs) ? Pressure.THRASHING : Pressure.HIGH;
+            return isThrashing(nowMs) || liveFraction > EXHAUSTED_LIVE_FRACTION ? Pressure.THRASHING : Pressure.HIGH;
         }
         if (isShort && nowMs - lastChangeMs >= QUIET_PERIOD_MS) {
             isShort = slotLimit < slotCount;

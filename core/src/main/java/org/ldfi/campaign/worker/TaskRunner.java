@@ -3,10 +3,8 @@ package org.ldfi.campaign.worker;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.Futures;
@@ -97,7 +95,7 @@ final class TaskRunner {
         } catch (LimitExceededException exception) {
             return Reports.ofFailure(FailureKind.FAILURE_KIND_LIMIT_EXCEEDED, exception.getMessage(), false);
         } catch (RuntimeException | Error exception) {
-            if (isOutOfMemory(exception)) {
+            if (Futures.isOutOfMemory(exception)) {
                 return Reports.ofFailure(FailureKind.FAILURE_KIND_MEMORY, Futures.describeFailure(exception), false);
             }
             if (isCancelled.getAsBoolean()) {
@@ -141,10 +139,5 @@ final class TaskRunner {
 
     private static IllegalStateException toMergeException(Throwable cause) {
         return new IllegalStateException("cannot merge lineage: " + Futures.describeFailure(cause), cause);
-    }
-
-    private static boolean isOutOfMemory(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .anyMatch(OutOfMemoryError.class::isInstance);
     }
 }

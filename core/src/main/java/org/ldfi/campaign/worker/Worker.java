@@ -282,7 +282,8 @@ public final class Worker {
         if (campaign.unloaded) {
             return;
         }
-        if (report.getFailure().getKind() == FailureKind.FAILURE_KIND_MEMORY && campaignsById.size() > 1) {
+        boolean hasExhaustedHeap = report.getFailure().getKind() == FailureKind.FAILURE_KIND_MEMORY;
+        if (hasExhaustedHeap && campaignsById.size() > 1) {
             report.getFailureBuilder().setKind(FailureKind.FAILURE_KIND_WORKER);
         }
         if (report.hasFailure()) {
@@ -290,7 +291,8 @@ public final class Worker {
         }
         boolean isUrgent = slots.needsTasks() || !report.getResult().hasRan();
         reporter.addReport(report.build(), isUrgent);
-        if (campaign.runner != null && campaign.runner.isBroken()) {
+        // The solver's caches of earlier jobs would otherwise leave the next attempt no more room.
+        if (hasExhaustedHeap || (campaign.runner != null && campaign.runner.isBroken())) {
             unloadCampaign(campaign);
         }
     }

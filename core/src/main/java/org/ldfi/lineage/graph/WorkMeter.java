@@ -14,11 +14,8 @@ public final class WorkMeter {
         }
     }
 
-    private static final long INTERRUPT_CHECK_INTERVAL = 1 << 16;
-
     private long count;
     private long limit = Long.MAX_VALUE;
-    private long nextCheck;
 
     public long getCount() {
         return count;
@@ -26,7 +23,6 @@ public final class WorkMeter {
 
     public void setLimit(long newLimit) {
         limit = newLimit;
-        nextCheck = 0;
     }
 
     /** Runs {@code work}, and returns false if it was abandoned after {@code maxCount} units. */
@@ -60,13 +56,20 @@ public final class WorkMeter {
     /** @throws CancellationException if the thread is interrupted, because its job is no longer needed */
     public void addWork(long amount) {
         count += amount;
-        if (count >= nextCheck) {
-            nextCheck = Math.min(limit, count + INTERRUPT_CHECK_INTERVAL);
-            if (Thread.currentThread().isInterrupted()) {
-                throw new CancellationException("the solver job was interrupted");
-            } else if (count >= limit) {
-                throw new LimitException(limit);
-            }
+        checkInterrupt();
+        if (count >= limit) {
+            throw new LimitException(limit);
+        }
+    }
+
+    /**
+     * A unit of work may allocate kilobytes, and a job that is filling the heap must stop before it is full.
+     *
+     * @throws CancellationException if the thread is interrupted
+     */
+    public static void checkInterrupt() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CancellationException("the solver job was interrupted");
         }
     }
 }

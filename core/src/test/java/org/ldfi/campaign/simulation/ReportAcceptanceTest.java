@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,7 @@ import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.LogPosition;
 import org.ldfi.campaign.proto.MembershipRequest;
@@ -31,6 +33,7 @@ import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.RunNotesMessage;
 import org.ldfi.solver.proto.TaskMessage;
 
 /** Which reports may decide or retract the verdict on a target that is deployed on the workers' machines. */
@@ -133,6 +136,20 @@ class ReportAcceptanceTest {
     }
 
     @Test
+    void oneExitOfTheHealthyTargetDoesNotLetABrokenWorkerDecide() {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        AtomicBoolean hasExited = new AtomicBoolean();
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            if (run.host().equals("worker-1")) {
+                return Breakage.VIOLATION.answer(evidence);
+            }
+            return hasExited.getAndSet(true) ? evidence : Breakage.NO_ANSWER.answer(evidence);
+        };
+
+        awaitPass(definition);
+    }
+
+    @Test
     void aFailureOfAWithdrawnTaskHasAWitness() {
         CampaignDefinition.Builder definition =
                 cluster.defineDeployedCampaign("fan-out", Meshes.createFanOut(3), 1, SearchOptions.Mode.GUARDED);
@@ -152,6 +169,41 @@ class ReportAcceptanceTest {
 
         assertThat(cluster.getCampaign(id).getWitnesses().findWitness(FailureWitnesses.computeKey(guess)))
                 .isNotNull();
+    }
+
+    @Test
+    void aCopyThatMakesASetFlakyIsAcknowledgedAsAConflict() {
+        long id = cluster.submit(definePassingCampaign().setExperimentDelayMs(1_000));
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getSearch().getExperimentCount() > 0, TIMEOUT_MS);
+        TaskReport.Builder copy =
+                toFailure(findCommittedReport(report -> report.getResult().hasRan()));
+        copy.getResultBuilder().getRanBuilder().getJudgementBuilder().setNotes(RunNotesMessage.getDefaultInstance());
+
+        assertThat(sendReport(copy)).isEqualTo(Disposition.DISPOSITION_CONFLICT);
+    }
+
+    @Test
+    void aLimitThatOnlyALeftOutWorkerExceedsEndsNoCampaign() {
+        CampaignDefinition.Builder definition = definePassingCampaign().setExperimentDelayMs(1_000);
+        definition.getTargetBuilder().setVersion("worker-1");
+        cluster.getTarget("example").behaviour =
+                (run, evidence) -> new Evidence(true, null, run.host(), true, true, evidence.spans());
+        long id = cluster.submit(definition);
+        cluster.simulator.runUntil(
+                () -> !cluster.getCampaign(id).getStatus(0).getNoticesList().isEmpty(), TIMEOUT_MS);
+        TaskReport.Builder report = TaskReport.newBuilder()
+                .setCampaignId(id)
+                .setTaskId(cluster.getCampaign(id)
+                        .getSearch()
+                        .getOpenTasks()
+                        .iterator()
+                        .next()
+                        .id());
+        report.getFailureBuilder().setKind(FailureKind.FAILURE_KIND_LIMIT_EXCEEDED);
+
+        sendReport(report);
+
+        assertThat(cluster.awaitEnd(id, TIMEOUT_MS).getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
     }
 
     @Test

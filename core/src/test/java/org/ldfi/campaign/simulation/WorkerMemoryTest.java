@@ -57,6 +57,20 @@ class WorkerMemoryTest {
     }
 
     @Test
+    void aFullOldGenerationAbortsTheLastSolverJobBeforeItsWorkerCouldBeEvicted() {
+        SimulatedWorker worker = cluster.addWorker(1);
+        worker.taskTimeMs = () -> 2_000;
+        long id = cluster.submit(cluster.defineCampaign("guarded", Meshes.EXAMPLE, 1, SearchOptions.Mode.GUARDED));
+
+        while (cluster.getCampaign(id).isRunning() && cluster.simulator.getTimeMs() < 3_600_000) {
+            worker.heap.collectGarbage(0.999);
+            cluster.simulator.runFor(1_000);
+        }
+
+        assertThat(cluster.getStatus(id).getSummary().getStopMessage()).contains("solver job", "more memory");
+    }
+
+    @Test
     void tasksThatFitOnlyOneAtATimeComplete() {
         SimulatedWorker worker = cluster.addWorker(4);
         worker.taskTimeMs = () -> 200;

@@ -187,6 +187,7 @@ final class Evaluator {
         } else if (!fitsRegions(left.mask + right.mask)) {
             return null;
         }
+        WorkMeter.checkInterrupt();
         return Pair.compose(operator, left, right);
     }
 

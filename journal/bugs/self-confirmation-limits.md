@@ -1,0 +1,10 @@
+# Limits of confirming a failure elsewhere
+
+The project's own records listed these as possible false findings. Four ways in which a broken worker confirmed its own failure were bugs, and are
+fixed: see `one-machine-confirms-own-exit`, `one-worker-confirms-own-exit`, `warm-start-bypasses-second-worker` and
+`killed-target-lets-broken-worker-decide`. The rest:
+
+- A breakage that the control run misses gives no finding while another member can run the target, because that member's run disagrees
+  (`ConfirmationTest.aFailureThatOnlyOneWorkerShowsIsNeverAFinding`).
+- If no other member can run the target, no second copy exists to compare with. Refusing the finding would hide every defect on a cluster of one worker.
+- Machines with one host name count as one, so the failure is confirmed on another worker, possibly of the same machine.
