@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
@@ -33,11 +36,33 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
                 || !(trace.isTargetFailure() ? isCausedByFaults(trace.experiment()) : isAnswer(judgement))) {
             return Optional.empty();
         }
-        RunNode root = trace.root();
         return Optional.of(Rerun.of(
                 trace.experiment(),
                 judgement,
-                root != null && root.collectFaults().equals(trace.experiment().faults())));
+                trace.experiment().faults().faults().stream()
+                        .allMatch(fault -> reachesFault(trace, judgement, fault))));
+    }
+
+    /** No proxy sees a refused connection, so a crash of a real instance is reached if the run without it calls that instance. */
+    private boolean reachesFault(Trace trace, Judgement judgement, Fault fault) {
+        RunNode root = trace.root();
+        if (root != null && root.collectFaults().contains(fault)) {
+            return true;
+        }
+        if (!trace.hasPassed()
+                || !judgement.isRealTime()
+                || (fault.kind() != FaultKind.CRASH && fault.kind() != FaultKind.OUTAGE)) {
+            return false;
+        }
+        Experiment experiment = trace.experiment();
+        RunNode control = source.fetcher()
+                .apply(new Experiment(
+                        experiment.seed(),
+                        experiment.request(),
+                        experiment.faults().without(fault)))
+                .root();
+        return control != null
+                && !InjectionPoints.collectPoints(control.span(), fault::equals).isEmpty();
     }
 
     /** A target's failure counts if it repeats, and the target answers without the faults. */

@@ -10,7 +10,7 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.problem.Problem;
 
-/** The reports on a request whose steps go to several services. */
+/** The reports on real entry services and their calls. */
 @Timeout(600)
 class EntryServicesIT {
     private static final Path PROGRAM = Path.of("cli/src/test/resources/org/ldfi/targets/http/entry_services.py")
@@ -18,6 +18,9 @@ class EntryServicesIT {
 
     @TempDir
     Path root;
+
+    @TempDir
+    Path servicesDirectory;
 
     @Test
     void eachEntryServiceHasItsOwnProblem() {
@@ -52,15 +55,35 @@ class EntryServicesIT {
                 .contains("GET /verify");
     }
 
-    private Run runCampaign(String steps, String... serviceNames) {
+    @Test
+    void rerunResolvesACrashOnlyIfTheInstanceIsStillCalled() {
+        Run baseline = runCampaign("{service: shop, path: /required/stock}", "shop", "stock");
+
+        assertThat(rerunBaseline(baseline, "fixed", "/optional/stock")).contains("0 unknown, 1 resolved");
+        assertThat(rerunBaseline(baseline, "uncalled", "/item")).contains("1 unknown, 0 resolved");
+    }
+
+    private String rerunBaseline(Run baseline, String name, String path) {
+        Path file = writeServices("{service: shop, path: " + path + "}", "shop", "stock");
+        return new Campaigns(root)
+                .run(name, "--services", file, "--max-faults=0", "--baseline", baseline.path())
+                .invocation()
+                .assertExitCode(ExitCode.OK)
+                .out();
+    }
+
+    private Path writeServices(String steps, String... serviceNames) {
         StringBuilder text = new StringBuilder(
                 "version: 1\nlate_window_ms: 200\nstateless: true\nrequest: " + steps + "\nservices:\n");
         for (String name : serviceNames) {
             text.append("  %s: {start: 'exec python3 -S %s'}\n".formatted(name, PROGRAM));
         }
-        Campaigns campaigns = new Campaigns(root);
-        Path file = campaigns.writeFile("services.yaml", text.toString());
-        Run run = campaigns.run("output", "--services", file, "--max-faults=1", "--fault-kinds=crash,reset");
+        return new Campaigns(servicesDirectory).writeFile("services.yaml", text.toString());
+    }
+
+    private Run runCampaign(String steps, String... serviceNames) {
+        Path file = writeServices(steps, serviceNames);
+        Run run = new Campaigns(root).run("output", "--services", file, "--max-faults=1", "--fault-kinds=crash,reset");
         run.invocation().assertExitCode(ExitCode.FINDINGS);
         return run;
     }
