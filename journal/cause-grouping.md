@@ -41,8 +41,8 @@ playback-tight-small.yaml, and the same nine causes for playback-small.yaml unde
   have looked like a broken promise and started the whole-run search. The id now leaves the kind out, and a predicted set
   whose run loses its evidence moves to the finding of that run.
 - **Causes used the handler span's name.** Handlers with equal `input` share one rule whatever their names, so a derived
-  tree does not have that name. An origin in a handler's own rules now has the subject `handler`. The cost is that two
-  endpoints of one service can share a finding.
+  tree does not have that name. An origin in a handler's own rules now has the subject `handler`. Two
+  endpoints of one service then shared a finding, until [the cause gained the endpoint](finding-ids.md).
 
 ## The representative
 

@@ -8,6 +8,7 @@ import org.ldfi.model.Judgement;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.diagnosis.Diagnoses;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
@@ -54,7 +55,15 @@ final class ReplayCommand extends Subcommand {
                     + StoreJson.MAPPER.writeValueAsString(finding.request()));
             getOut().println("Faults: " + Formats.sanitizeText(finding.faults().toString()));
             ShowCommand.printReplayDiagnosis(directory, finding, trace, getOut());
-            return reportComparison(finding, judgement);
+            // The emulator's evidence and the wording of a target's failure are ldfi's own, and differ between its
+            // releases.
+            boolean isPinnedMesh =
+                    otherSpec == null && (spec instanceof TargetSpec.MeshText || spec instanceof TargetSpec.PlainMesh);
+            return reportComparison(
+                    finding,
+                    judgement,
+                    finding.cause().comesFromEarlierRelease()
+                            && (isPinnedMesh || (trace.isTargetFailure() && Diagnoses.isRunOf(finding, trace))));
         }
     }
 
@@ -68,13 +77,20 @@ final class ReplayCommand extends Subcommand {
         }
     }
 
-    private int reportComparison(FindingRecord finding, Judgement judgement) {
+    private int reportComparison(FindingRecord finding, Judgement judgement, boolean comparesOnlyOutcome) {
         boolean isSameFailure = judgement.outcome() == finding.kind()
-                && (judgement.reason().equals(finding.reason()) || differsOnlyInCounts(finding, judgement));
+                && (comparesOnlyOutcome
+                        || judgement.reason().equals(finding.reason())
+                        || differsOnlyInCounts(finding, judgement));
         String digest = StoreJson.formatDigest(judgement.evidenceDigest());
         // The evidence of real services varies in times and routing, so it has no digest.
-        if (isSameFailure && (judgement.notes() != null || digest.equals(finding.evidenceDigest()))) {
+        if (isSameFailure
+                && (comparesOnlyOutcome || judgement.notes() != null || digest.equals(finding.evidenceDigest()))) {
             getOut().println("REPRODUCED: " + InjectCommand.describeJudgement(judgement));
+            if (comparesOnlyOutcome && !judgement.reason().equals(finding.reason())) {
+                getOut().println("An earlier release reported this run as "
+                        + finding.kind().getLabel() + " (" + Formats.sanitizeText(finding.reason()) + ").");
+            }
             return ExitCode.OK;
         }
         getOut().println("NOT REPRODUCED: " + InjectCommand.describeJudgement(judgement));

@@ -2,6 +2,7 @@ package org.ldfi.report;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,34 +13,71 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.FailurePath;
+import org.ldfi.model.Cause;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.compare.Comparison.Change;
 import org.ldfi.report.problem.ProblemGroups;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.trace.CallSite;
 
 /** Matches the entries of the accepted-findings file with a campaign's findings. */
 final class AcceptanceTable {
     private final Map<String, Acceptance> acceptancesByFindingId = new HashMap<>();
+    /** The entries that name a former id which other defects may share. They accept nothing, and must be renewed. */
+    private final Map<String, Acceptance> ambiguousAcceptancesByFindingId = new HashMap<>();
+
     private final List<Acceptance> unusedAcceptances;
     private final LocalDate today;
 
     /**
-     * A finding takes the entry for its id, its former id or its problem, and prefers one that has not expired. While a former
-     * id still names a finding, another cause that shared it is not accepted.
+     * A finding takes the entry for its id, for its problem, or for a former id that is known to stand for its defect. It prefers one
+     * that has not expired.
+     *
+     * @param changesById the comparison with the baseline, by finding id
+     * @param calls every call that the target can make, or none if some are unknown
      */
     AcceptanceTable(
-            List<Acceptance> acceptances, List<FindingRecord> findings, ProblemGroups problems, LocalDate today) {
+            List<Acceptance> acceptances,
+            List<FindingRecord> findings,
+            Map<String, Change> changesById,
+            List<CallSite> calls,
+            LocalDate today) {
         this.today = today;
+        ProblemGroups problems = new ProblemGroups(findings, calls);
         Map<String, Acceptance> acceptancesById = new HashMap<>();
         acceptances.forEach(acceptance -> acceptancesById.put(acceptance.id(), acceptance));
         Set<String> findingIds = findings.stream().map(FindingRecord::id).collect(Collectors.toSet());
+        Map<String, String> renamedIdsById = findRenamedIds(findings, calls);
         Set<String> usedIds = new HashSet<>();
-        for (FindingRecord finding : findings) {
-            List<String> ids = new ArrayList<>(List.of(finding.id()));
-            Stream.ofNullable(finding.cause().formerId())
+        // A finding with an exceeded maximum depends on the finding of that counter, so it comes later.
+        for (FindingRecord finding : findings.stream()
+                .sorted(Comparator.comparing(AcceptanceTable::hasTwoDefects))
+                .toList()) {
+            String entryId = ExceededMaximum.removeCounter(finding.cause()).computeId();
+            List<String> ids = new ArrayList<>(List.of(finding.id(), entryId));
+            Stream.ofNullable(changesById.get(finding.id())).forEach(change -> ids.addAll(change.inheritedIds()));
+            Stream.ofNullable(renamedIdsById.get(entryId))
                     .filter(id -> !findingIds.contains(id))
                     .forEach(ids::add);
             ids.addAll(problems.listProblemIds(finding));
             usedIds.addAll(ids);
+            for (String id : finding.cause().listFormerIds()) {
+                Acceptance ambiguous = acceptancesById.get(id);
+                if (ambiguous != null
+                        && !findingIds.contains(id)
+                        && ids.stream().noneMatch(acceptancesById::containsKey)) {
+                    ambiguousAcceptancesByFindingId.put(finding.id(), ambiguous);
+                    usedIds.add(id);
+                }
+            }
+            if (hasTwoDefects(finding)
+                    && ProblemGroups.findCounterFinding(finding, findings)
+                            .filter(this::isAccepted)
+                            .isEmpty()) {
+                ids.retainAll(List.of(finding.id(), ProblemGroups.computeOwnProblemId(finding)));
+            }
             ids.stream()
                     .map(acceptancesById::get)
                     .filter(Objects::nonNull)
@@ -51,14 +89,40 @@ final class AcceptanceTable {
                 .toList();
     }
 
-    /** Returns the entry for {@code finding}, even if it has expired. */
+    /** An entry for the failure of the request covers such a finding only if the counter's finding is accepted too. */
+    private static boolean hasTwoDefects(FindingRecord finding) {
+        return ExceededMaximum.findCounter(finding.cause().mechanism()).isPresent();
+    }
+
+    /** Returns, by their ids, the former ids of the causes that were only renamed: in the root span, or in a service with one endpoint. */
+    private static Map<String, String> findRenamedIds(List<FindingRecord> findings, List<CallSite> calls) {
+        Map<String, Set<String>> endpointsByService = calls.stream()
+                .collect(Collectors.groupingBy(
+                        CallSite::toService, Collectors.mapping(CallSite::endpoint, Collectors.toSet())));
+        Map<String, String> renamedIdsById = new HashMap<>();
+        for (FindingRecord finding : findings) {
+            Cause cause = ExceededMaximum.removeCounter(finding.cause());
+            if (endpointsByService.getOrDefault(cause.service(), Set.of()).size() == 1) {
+                renamedIdsById.put(cause.computeId(), cause.refineEndpoint("").computeId());
+            } else if (cause.service().isEmpty()
+                    && cause.subject().equals(FailurePath.ROOT_STEP)
+                    && cause.formerId() != null) {
+                renamedIdsById.put(cause.computeId(), cause.formerId());
+            }
+        }
+        List<String> formerIds = List.copyOf(renamedIdsById.values());
+        renamedIdsById.values().removeIf(id -> Collections.frequency(formerIds, id) > 1);
+        return renamedIdsById;
+    }
+
+    /** Returns the entry for {@code finding}, even if it has expired or may have been written for another defect. */
     @Nullable
     Acceptance findAcceptance(FindingRecord finding) {
-        return acceptancesByFindingId.get(finding.id());
+        return acceptancesByFindingId.getOrDefault(finding.id(), ambiguousAcceptancesByFindingId.get(finding.id()));
     }
 
     boolean isAccepted(FindingRecord finding) {
-        Acceptance acceptance = findAcceptance(finding);
+        Acceptance acceptance = acceptancesByFindingId.get(finding.id());
         return acceptance != null && !acceptance.isExpired(today);
     }
 

@@ -80,7 +80,7 @@ public final class ReportBuilder {
         CampaignResult result = directory.readResult();
         List<CallSite> modelCalls = source.modelCalls().get();
         ProblemGroups groups = new ProblemGroups(result.findings(), modelCalls);
-        AcceptanceTable accepted = new AcceptanceTable(acceptances, result.findings(), groups, today);
+        AcceptanceTable accepted = new AcceptanceTable(acceptances, result.findings(), changesById, modelCalls, today);
         List<FindingRecord> findings = result.findings().stream()
                 .sorted(Comparator.comparing(accepted::isAccepted)
                         .thenComparing(finding -> !isNew(finding))
@@ -149,8 +149,7 @@ public final class ReportBuilder {
                 .filter(Change::needsAcceptance)
                 .map(Change::finding)
                 .toList();
-        AcceptanceTable accepted =
-                new AcceptanceTable(acceptances, openFindings, new ProblemGroups(openFindings, modelCalls), today);
+        AcceptanceTable accepted = new AcceptanceTable(acceptances, openFindings, changesById, modelCalls, today);
         ProblemGroups groups =
                 new ProblemGroups(changes.stream().map(Change::finding).toList(), modelCalls);
         Set<String> ids = result.findings().stream().map(FindingRecord::id).collect(Collectors.toSet());

@@ -3,6 +3,8 @@ package org.ldfi.lineage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
@@ -22,6 +24,10 @@ public final class EvidenceChecker {
     private static final Cause NO_ANSWER_CAUSE = new Cause(Outcome.MISSING_EVIDENCE, "", "target", "no usable answer");
 
     private static final String NONDETERMINISTIC = "the target is not deterministic: ";
+
+    private static final Pattern ERROR_STATUS = Pattern.compile("the response has status [4-9]");
+    private static final Pattern WRONG_STATUS = Pattern.compile("the response has status [123][0-9]{2}");
+    private static final Pattern LATER_STEP = Pattern.compile(" in (step (?!1 )[0-9]+) of [0-9]+");
 
     private EvidenceChecker() {}
 
@@ -46,7 +52,8 @@ public final class EvidenceChecker {
             judgement = createJudgement(null, "", tree, evidence);
         } else {
             String reason = getReason(evidence).isEmpty() ? root.getResult() : getReason(evidence);
-            judgement = createJudgement(findViolationCause(evidence, root, reason), reason, tree, evidence);
+            judgement = createJudgement(
+                    addRequestStep(findViolationCause(evidence, root, reason), evidence), reason, tree, evidence);
         }
         return new CheckedEvidence(judgement, root);
     }
@@ -103,18 +110,37 @@ public final class EvidenceChecker {
         if (evidence.notes() != null && root.getResult().equals(Results.PROCESS_EXITED)) {
             return NO_ANSWER_CAUSE.withKind(Outcome.VIOLATION).refine("", root.getResult(), removeNumbers(reason));
         }
-        if (evidence.notes() == null || (!isUnexplained && root.getResult().equals(Results.FAIL))) {
+        // One missing fallback gives 500 under one fault and 504 under another, so an error status is no effect.
+        boolean isErrorStatus = root.getResult().equals(Results.FAIL)
+                && ERROR_STATUS.matcher(reason).lookingAt();
+        if (evidence.notes() == null || (!isUnexplained && isErrorStatus)) {
             return cause;
         }
         // The spans of real services show no check and no degraded response, so the cause is the failed call together
         // with its effect. A duplicate write and an error page that follow from one call are two findings.
         Cause origin = isUnexplained ? FailureTracer.traceHandledFailure(root) : cause;
-        return origin == null
-                ? cause
-                : cause.refine(
-                        origin.service(),
-                        origin.subject(),
-                        origin.mechanism() + FailurePath.EFFECT_SEPARATOR + removeNumbers(reason));
+        if (origin == null) {
+            return cause.refine(cause.service(), cause.subject(), describeEffect(reason));
+        }
+        String prefix = origin.mechanism() + FailurePath.EFFECT_SEPARATOR;
+        return cause.refine(new Cause(cause.kind(), origin.service(), origin.subject(), prefix + removeNumbers(reason)))
+                .refine(origin.service(), origin.subject(), prefix + describeEffect(reason))
+                .refineEndpoint(Objects.requireNonNull(origin.endpoint()));
+    }
+
+    /** The root of real services stands for the handlers of all steps of the request, so a later step's number names its endpoint. */
+    private static Cause addRequestStep(Cause cause, Evidence evidence) {
+        Matcher step = LATER_STEP.matcher(getReason(evidence));
+        return evidence.notes() != null && "".equals(cause.endpoint()) && step.find()
+                ? cause.refineEndpoint(step.group(1))
+                : cause;
+    }
+
+    /** Returns {@code reason} without its numbers, but for a status below 400, which is a wrong answer and not an error. */
+    private static String describeEffect(String reason) {
+        Matcher status = WRONG_STATUS.matcher(reason);
+        int prefixLength = status.lookingAt() ? status.end() : 0;
+        return reason.substring(0, prefixLength) + removeNumbers(reason.substring(prefixLength));
     }
 
     private static Cause findMissingEvidenceCause(
@@ -163,7 +189,7 @@ public final class EvidenceChecker {
     }
 
     /** Replaces counts, attempt numbers and replica indexes, which vary between the sets of one defect. */
-    private static String removeNumbers(String reason) {
+    static String removeNumbers(String reason) {
         return reason.replaceAll("\\b[0-9]+\\b", "N");
     }
 

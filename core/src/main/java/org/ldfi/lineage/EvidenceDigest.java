@@ -1,8 +1,10 @@
 package org.ldfi.lineage;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import java.util.Objects;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.Results;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 
@@ -29,6 +31,26 @@ final class EvidenceDigest {
         hash = mixValue(hash, packPair(span.result().hashCode(), Objects.hashCode(span.group())));
         hash = mixValue(hash, packPair(span.childCount(), span.stage()));
         return HashCommon.murmurHash3(hashKind(hash, span.kind()));
+    }
+
+    /**
+     * Returns what the final tests after a failed entry add to the digest. The root's result implies them, and stored digests
+     * do not hold them.
+     */
+    static long hashImpliedTests(SpanNode root) {
+        Span span = root.span;
+        if (!span.result().startsWith(Results.ENTRY_PREFIX)) {
+            return 0;
+        }
+        List<SpanNode> tests = root.children.stream()
+                .filter(child -> child.getName().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
+                .toList();
+        Span withoutTests = span.withPosition(span.id(), span.parent(), span.childCount() - tests.size());
+        return hashSpan(root.positionHash, span)
+                - hashSpan(root.positionHash, withoutTests)
+                + tests.stream()
+                        .mapToLong(test -> hashSpan(test.positionHash, test.span))
+                        .sum();
     }
 
     private static long hashKind(long hash, SpanKind kind) {

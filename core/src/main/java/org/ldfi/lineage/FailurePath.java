@@ -15,6 +15,9 @@ public record FailurePath(List<TraceNode> nodes, Cause cause) {
     public static final String DEADLINE_EXCEEDED = "deadline exceeded";
     public static final String LIMIT_REACHED = "counter limit reached";
 
+    /** The subject of a cause in the root span. A derived root does not keep its name, so no cause may depend on that name. */
+    public static final String ROOT_STEP = "run";
+
     /** Starts the mechanism of a step that made a result itself, which follows. */
     public static final String RETURNED = "returned ";
 

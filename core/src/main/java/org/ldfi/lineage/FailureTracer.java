@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Outcome;
@@ -22,17 +21,14 @@ final class FailureTracer {
     /** Results that a caller does not handle as failures, but that can fail a run. */
     private static final Set<String> IMPAIRED_RESULTS = Set.of("degraded", "invalid");
 
-    /** A segment of a call's name that is a number or a long word with a digit, or a query's value with a digit. */
-    private static final Pattern ID_SEGMENT =
-            Pattern.compile("(?<=\\.)(?:[0-9]+|(?=[^.=]*[0-9]{2})[^.=]{4,})(?=\\.|$)|(?<==)[^.]*[0-9][^.]*");
-
-    /** A derived root span does not keep its name, so no cause may depend on that name. */
-    private static final String ROOT_STEP = "run";
+    /** The name of the root's child that holds the telemetry steps of a mesh. */
+    private static final String TELEMETRY_SPAN = "(telemetry)";
 
     private final List<TraceNode> path = new ArrayList<>();
+    private final List<String> endpoints = new ArrayList<>();
     private TraceNode node;
     private String service = "";
-    private String step = ROOT_STEP;
+    private String step = FailurePath.ROOT_STEP;
     /** The id of the first compensation that the path passed by, which releases before 0.3.0 took for the cause. */
     private @Nullable String compensationId;
 
@@ -46,7 +42,23 @@ final class FailureTracer {
         while (cause == null) {
             cause = followResult();
         }
-        return new FailurePath(List.copyOf(path), compensationId == null ? cause : cause.withFormerId(compensationId));
+        cause = compensationId == null ? cause : cause.withFormerId(compensationId);
+        // All the calls that share a counter have one cause.
+        cause = cause.mechanism().equals(FailurePath.LIMIT_REACHED) ? cause : cause.refineEndpoint(formatEndpoint());
+        return new FailurePath(List.copyOf(path), RootVerdict.refineCause(cause, path));
+    }
+
+    /**
+     * A failed export loses spans through which lineage traces its cause. With all its endpoints in that cause, such a set shares
+     * no finding with sets that keep those spans, so it runs, and gets the cause of its run.
+     */
+    private String formatEndpoint() {
+        if (endpoints.isEmpty()) {
+            return "";
+        }
+        return path.get(1).getName().equals(TELEMETRY_SPAN)
+                ? path.get(0).getResult() + "/" + String.join("/", endpoints)
+                : endpoints.get(endpoints.size() - 1);
     }
 
     /** Returns the innermost failed attempt on the first path that has one, although no failure reached {@code root}. */
@@ -59,7 +71,10 @@ final class FailureTracer {
         for (TraceNode child : span.getChildren()) {
             Cause cause = traceHandledFailure(root, child, callee);
             if (cause != null) {
-                return cause;
+                // The innermost attempt around the failed one names its endpoint.
+                return span.getKind() instanceof SpanKind.Rpc rpc && "".equals(cause.endpoint())
+                        ? cause.refineEndpoint(SpanNames.getEndpointName(span.getName(), rpc))
+                        : cause;
             }
         }
         return span.getKind() instanceof SpanKind.Rpc && isFailure(span.getResult())
@@ -85,7 +100,9 @@ final class FailureTracer {
     private @Nullable Cause leaveRoot() {
         List<TraceNode> children = node.getChildren();
         String result = node.getResult();
-        TraceNode check = findLast(children, child -> isFinalTest(child) && containsCounterKey(result, child));
+        TraceNode check = result.startsWith(Results.ENTRY_PREFIX)
+                ? null
+                : findLast(children, child -> isFinalTest(child) && containsCounterKey(result, child));
         if (check == null) {
             TraceNode source = findFailedChild(children);
             if (source == null) {
@@ -94,15 +111,20 @@ final class FailureTracer {
             if (source != null) {
                 return enterChild(source);
             }
-            check = findLast(children, FailureTracer::isFinalTest);
+            check = result.startsWith(Results.ENTRY_PREFIX) ? null : findLast(children, FailureTracer::isFinalTest);
         }
-        if (check != null && check.getKind() instanceof SpanKind.CounterTest test) {
+        if (check != null) {
             path.add(check);
-            String relation =
-                    check.getResult().equals(Results.TRUE) ? FailurePath.COUNT_AT_LEAST : FailurePath.COUNT_BELOW;
-            return createCause(test.key(), relation + test.atLeast());
+            return createCheckCause(check);
         }
         return createCause(step, result);
+    }
+
+    static Cause createCheckCause(TraceNode finalTest) {
+        SpanKind.CounterTest test = (SpanKind.CounterTest) finalTest.getKind();
+        String relation =
+                finalTest.getResult().equals(Results.TRUE) ? FailurePath.COUNT_AT_LEAST : FailurePath.COUNT_BELOW;
+        return new Cause(Outcome.VIOLATION, "", test.key(), relation + test.atLeast());
     }
 
     /** Descends one level, or returns the cause if the result of the current node originates in it. */
@@ -111,14 +133,10 @@ final class FailureTracer {
         String result = node.getResult();
         if (node.getKind() instanceof SpanKind.Rpc rpc) {
             if (children.isEmpty() || (isFailure(result) && !hasFailedHandler(node))) {
-                Cause cause = createCause(SpanNames.getCallName(node.getName()), FailurePath.NO_ATTEMPT_SUCCEEDED);
-                TraceNode delay = findDelayingCall(node);
-                return cause.refine(
-                        findCaller(path.get(0), node, service),
-                        maskIds(node),
-                        delay == null ? cause.mechanism() : FailurePath.WAITED_FOR + maskIds(delay));
+                return createCallCause(rpc);
             }
             service = SpanNames.getServiceName(rpc.instance());
+            endpoints.add(SpanNames.getEndpointName(node.getName(), rpc));
             // A derived handler span does not keep its name.
             step = "handler";
             node = children.get(0);
@@ -146,6 +164,46 @@ final class FailureTracer {
             }
         }
         return source != null ? enterChild(source) : createCause(step, FailurePath.RETURNED + result);
+    }
+
+    /** Returns the cause of the current node, a failed attempt. Each refinement leaves the id of an earlier release. */
+    private Cause createCallCause(SpanKind.Rpc rpc) {
+        String caller = findCaller(path.get(0), node, service);
+        TraceNode delay = findDelayingCall(node);
+        Cause cause = createCause(SpanNames.getCallName(node.getName()), FailurePath.NO_ATTEMPT_SUCCEEDED);
+        cause = cause.refine(
+                        service,
+                        SpanNames.maskUrlIds(node.getName()),
+                        delay == null
+                                ? cause.mechanism()
+                                : FailurePath.WAITED_FOR + SpanNames.maskUrlIds(delay.getName()))
+                .refine(
+                        caller,
+                        maskIds(node),
+                        delay == null ? cause.mechanism() : FailurePath.WAITED_FOR + maskIds(delay));
+        TraceNode limit = rpc.timeoutMs() == SpanKind.Rpc.NOT_REPORTED ? findClosingTest() : null;
+        if (limit != null && limit.getKind() instanceof SpanKind.CounterTest test) {
+            path.set(path.size() - 1, limit);
+            return cause.refine(service, test.key(), FailurePath.LIMIT_REACHED);
+        }
+        return cause;
+    }
+
+    /**
+     * Returns the true counter test after the current attempt, if the handler made no attempt after that test. Plain evidence has no
+     * span for a call, so only the times show that a retry budget ended it.
+     */
+    private @Nullable TraceNode findClosingTest() {
+        List<TraceNode> siblings = path.get(path.size() - 2).getChildren();
+        return findLast(
+                siblings,
+                test -> test.getKind() instanceof SpanKind.CounterTest kind
+                        && !kind.isFinal()
+                        && test.getResult().equals(Results.TRUE)
+                        && test.getStartMs() >= node.getEndMs()
+                        && siblings.stream()
+                                .noneMatch(other -> other.getKind() instanceof SpanKind.Rpc
+                                        && other.getStartMs() >= test.getStartMs()));
     }
 
     /**
@@ -187,8 +245,9 @@ final class FailureTracer {
 
     private Cause createCause(String subject, String mechanism) {
         // Release 0.1.0 used the root's own name, which gives the former id.
-        String formerSubject =
-                service.isEmpty() && subject.equals(ROOT_STEP) ? path.get(0).getName() : subject;
+        String formerSubject = service.isEmpty() && subject.equals(FailurePath.ROOT_STEP)
+                ? path.get(0).getName()
+                : subject;
         return new Cause(Outcome.VIOLATION, service, formerSubject, mechanism).refine(service, subject, mechanism);
     }
 
@@ -253,9 +312,8 @@ final class FailureTracer {
         return null;
     }
 
-    /** Returns the name of an attempt's call without its ids, so that the calls for ten items have one cause. */
     private static String maskIds(TraceNode rpc) {
-        return ID_SEGMENT.matcher(SpanNames.getCallName(rpc.getName())).replaceAll("_");
+        return SpanNames.maskIds(rpc.getName(), (SpanKind.Rpc) rpc.getKind());
     }
 
     private static boolean isSameCall(TraceNode left, TraceNode right) {
@@ -282,11 +340,11 @@ final class FailureTracer {
         return !isSuccessStatus && !NORMAL_RESULTS.contains(result) && !IMPAIRED_RESULTS.contains(result);
     }
 
-    private static boolean isFinalTest(TraceNode node) {
+    static boolean isFinalTest(TraceNode node) {
         return node.getKind() instanceof SpanKind.CounterTest test && test.isFinal();
     }
 
-    private static boolean containsCounterKey(String rootResult, TraceNode node) {
+    static boolean containsCounterKey(String rootResult, TraceNode node) {
         return node.getKind() instanceof SpanKind.CounterTest test
                 && (" " + rootResult + " ").contains(" " + test.key() + " ");
     }

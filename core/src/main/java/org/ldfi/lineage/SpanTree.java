@@ -41,6 +41,7 @@ final class SpanTree {
         root = linkNodes();
         if (root != null) {
             checkTree(root);
+            digest -= EvidenceDigest.hashImpliedTests(root);
         }
         if (problem != null) {
             // Positions are undefined in a damaged tree.

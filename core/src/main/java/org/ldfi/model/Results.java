@@ -14,6 +14,12 @@ public final class Results {
     /** The result of the root if the check command of real services reports a violation. */
     public static final String CHECK_FAILED = "check failed";
 
+    /** Starts the root's result if the entry of a mesh has an unexpected result, and no counter exceeds its maximum. */
+    public static final String ENTRY_PREFIX = "entry ";
+
+    /** The root's result if a counter of a mesh is outside its bounds, and the evidence shows no counters. */
+    public static final String FINAL_CHECK_FAILED = "final check failed";
+
     public static final String OK = "ok";
     public static final String TIMEOUT = "timeout";
     public static final String UNAVAILABLE = "unavailable";

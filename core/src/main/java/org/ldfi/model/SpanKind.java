@@ -10,14 +10,28 @@ public sealed interface SpanKind {
         public static final Internal PLAIN = new Internal(null, false);
     }
 
-    /** One attempt. Its only child is the handler; {@code latencyMs} is the one-way network latency. */
+    /**
+     * One attempt. Its only child is the handler.
+     *
+     * @param latencyMs the one-way network latency
+     * @param endpoint the handler's name in causes, or null for the name of the call. It is not part of the evidence digest
+     */
     record Rpc(
             String instance,
             long timeoutMs,
             long latencyMs,
-            @Nullable String input) implements SpanKind {
+            @Nullable String input,
+            @Nullable String endpoint) implements SpanKind {
         /** The timeout and the latency of plain evidence, which does not know how the caller is configured. */
         public static final long NOT_REPORTED = 0;
+
+        public Rpc(String instance, long timeoutMs, long latencyMs, @Nullable String input) {
+            this(instance, timeoutMs, latencyMs, input, null);
+        }
+
+        public Rpc withEndpoint(@Nullable String newEndpoint) {
+            return new Rpc(instance, timeoutMs, latencyMs, input, newEndpoint);
+        }
 
         public static Rpc ofPlain(String instance, @Nullable String input) {
             return new Rpc(instance, NOT_REPORTED, NOT_REPORTED, input);
@@ -47,7 +61,10 @@ public sealed interface SpanKind {
     record CounterAdd(String key) implements SpanKind {}
 
     /** Compares a counter with {@code atLeast}: additions strictly before its start, or all if {@code isFinal}. */
-    record CounterTest(String key, int atLeast, boolean isFinal) implements SpanKind {}
+    record CounterTest(String key, int atLeast, boolean isFinal) implements SpanKind {
+        /** Starts the name of the final test of a mesh's maximum, which also runs after a failed entry. */
+        public static final String MAXIMUM_PREFIX = "(max)";
+    }
 
     /** Tests whether the request's attribute {@code key} is one of {@code values}. */
     record AttributeTest(String key, List<String> values) implements SpanKind {

@@ -310,7 +310,11 @@ public final class SolverCodec {
                 .setKindValue(cause.kind().ordinal())
                 .setService(cause.service())
                 .setSubject(cause.subject())
-                .setMechanism(cause.mechanism());
+                .setMechanism(cause.mechanism())
+                .addAllOtherIds(cause.otherIds());
+        if (cause.endpoint() != null) {
+            builder.setEndpoint(cause.endpoint());
+        }
         if (cause.formerId() != null) {
             builder.setFormerId(cause.formerId());
         }
@@ -321,8 +325,10 @@ public final class SolverCodec {
         return new Cause(
                 OUTCOMES[message.getKindValue()],
                 message.getService(),
+                message.hasEndpoint() ? message.getEndpoint() : null,
                 message.getSubject(),
                 message.getMechanism(),
-                message.hasFormerId() ? message.getFormerId() : null);
+                message.hasFormerId() ? message.getFormerId() : null,
+                List.copyOf(message.getOtherIdsList()));
     }
 }

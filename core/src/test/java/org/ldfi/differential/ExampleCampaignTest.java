@@ -18,7 +18,8 @@ class ExampleCampaignTest {
 
     @ParameterizedTest
     @CsvSource({
-        "example, OFF, 4",
+        // One set of the defect of cdn.get also charges twice, and is a finding of its own.
+        "example, OFF, 5",
         "playback-small, OFF, 9",
         "playback-small, ON, 9",
         "playback-clean-small, ON, 0",

@@ -37,19 +37,24 @@ class FailurePathTest {
                         9L,
                         createViolation("", "slots", "final count at least 2"),
                         27L,
-                        createViolation("cdn-picker", "cold-read", "no attempt succeeded"),
+                        createViolation("cdn-picker", "cold-read", "no attempt succeeded")
+                                .refineEndpoint("cdn-picker.get"),
                         74L,
-                        createViolation("cdn-picker", "stale-map", "returned invalid"),
+                        createViolation("cdn-picker", "stale-map", "returned invalid")
+                                .refineEndpoint("cdn-picker.get"),
                         27L,
-                        createViolation("drm", "drm-vault.get", "no attempt succeeded"),
+                        createViolation("drm", "drm-vault.get", "no attempt succeeded")
+                                .refineEndpoint("drm.get"),
                         1L,
-                        createViolation("drm", "tv-cert", "no attempt succeeded"),
+                        createViolation("drm", "tv-cert", "no attempt succeeded")
+                                .refineEndpoint("drm.get"),
                         1L,
                         createViolation("gate", "gate-retries", "counter limit reached"),
                         326L,
-                        createViolation("gateway", "hints", "returned invalid"),
+                        createViolation("gateway", "hints", "returned invalid").refineEndpoint("gateway.get"),
                         25L,
-                        createViolation("steering-agg", "history-store-fallback", "returned invalid"),
+                        createViolation("steering-agg", "history-store-fallback", "returned invalid")
+                                .refineEndpoint("steering-agg.get"),
                         113L));
     }
 
@@ -97,9 +102,11 @@ class FailurePathTest {
         assertThat(findCause.apply("crash:rooms.0"))
                 .isEqualTo(createViolation("hotel", "rooms.get", "no attempt succeeded")
                         .withFormerId(createViolation("saga", "hotel.cancel", "returned error")
-                                .computeId()));
+                                .computeId())
+                        .refineEndpoint("hotel.book"));
         assertThat(findCause.apply("crash:hotel.0"))
-                .isEqualTo(createViolation("saga", "hotel.cancel", "no attempt succeeded"));
+                .isEqualTo(createViolation("saga", "hotel.cancel", "no attempt succeeded")
+                        .refineEndpoint("saga.run"));
     }
 
     @Test
@@ -116,7 +123,9 @@ class FailurePathTest {
                 createSpan(6, 5, "handler", "200", 0, INTERNAL),
                 createSpan(7, 2, "db@1", "unavailable", 0, createRpc("db.0")));
 
-        assertThat(cause).isEqualTo(createViolation("front", "db", "no attempt succeeded"));
+        assertThat(cause)
+                .isEqualTo(
+                        createViolation("front", "db", "no attempt succeeded").refineEndpoint("front"));
     }
 
     @Test
@@ -143,7 +152,12 @@ class FailurePathTest {
 
     @Test
     void callsThatDifferOnlyInAnIdHaveOneCause() {
-        Stream<String> subjects = Stream.of("v1.items.7", "v1.items.812", "v1.items.sku-1042", "v2.items.7")
+        Stream<String> subjects = Stream.of(
+                        "v1.items.7",
+                        "v1.items.812",
+                        "v1.items.sku-1042",
+                        "v1.items.7.-header-range=1a2b3c4d",
+                        "v2.items.7")
                 .map(name -> findCause(
                                 "",
                                 "crash:store.0",

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.ldfi.mesh.Action;
 import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.Result;
 import org.ldfi.mesh.Step;
 import org.ldfi.model.Request;
 import org.ldfi.model.SpanKind;
@@ -39,28 +40,37 @@ final class MeshCalls {
                     .forEach(endpoint ->
                             lister.stepsByEndpoint.put(service.name() + "." + endpoint.name(), endpoint.steps()));
         }
-        lister.addCalls(mesh.entry(), "", "");
-        mesh.telemetry().getSteps().forEach(step -> lister.addCalls(step, "", ""));
+        lister.addCalls(mesh.entry(), "", "", false);
+        mesh.telemetry().getSteps().forEach(step -> lister.addCalls(step, "", "", false));
         return lister.calls;
     }
 
-    private void addCalls(Step step, String pathPrefix, String callerInstance) {
+    private void addCalls(Step step, String pathPrefix, String callerInstance, boolean isBelowOptional) {
         if (step.when() instanceof Condition.AttributeIn condition
                 && !matchesByCondition.computeIfAbsent(condition, this::matchesAnyRequest)) {
             return;
         }
+        boolean isOptional = isBelowOptional
+                || Result.FAILURES.stream()
+                        .allMatch(failure ->
+                                step.resultMap().getOrDefault(failure, failure).isSuccess());
         if (step.action() instanceof Action.Call call) {
-            CallSite site = new CallSite(pathPrefix + step.name() + "@1", callerInstance, call.service() + ".0");
+            CallSite site = new CallSite(
+                    pathPrefix + step.name() + "@1",
+                    callerInstance,
+                    call.service() + ".0",
+                    call.getTarget(),
+                    !isOptional);
             calls.add(site);
             stepsByEndpoint
                     .getOrDefault(call.getTarget(), List.of())
-                    .forEach(inner -> addCalls(inner, site.path() + "/", site.instance()));
+                    .forEach(inner -> addCalls(inner, site.path() + "/", site.instance(), isOptional));
         } else if (step.action() instanceof Action.Parallel parallel) {
-            parallel.branches().forEach(branch -> addCalls(branch, pathPrefix, callerInstance));
+            parallel.branches().forEach(branch -> addCalls(branch, pathPrefix, callerInstance, isOptional));
         }
         Step fallback = step.fallback();
         if (fallback != null) {
-            addCalls(fallback, pathPrefix, callerInstance);
+            addCalls(fallback, pathPrefix, callerInstance, isOptional);
         }
     }
 

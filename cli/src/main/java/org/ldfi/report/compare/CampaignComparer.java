@@ -39,6 +39,7 @@ public final class CampaignComparer {
     private final Path path;
     private final CampaignResult result;
     private final Coverage coverage;
+    private final FormerIds formerIdMatcher;
     private final long coldExperimentCount;
     private final List<Change> presentChanges = new ArrayList<>();
     /** The baseline's open findings that the current campaign does not list. */
@@ -61,16 +62,26 @@ public final class CampaignComparer {
         Optional<Coverage> baselineCoverage = Optional.ofNullable(baseline)
                 .map(directory -> new Coverage(
                         directory.readResult(), directory.readManifest().options()));
-        Map<String, String> formerIdsById = baseline == null ? Map.of() : FormerIds.findFormerIds(baseline, current);
-        Set<String> presentIds = new HashSet<>(formerIdsById.values());
+        this.formerIdMatcher = new FormerIds(baseline);
+        Map<String, List<String>> formerIdsById = formerIdMatcher.findFormerIds(
+                pending.changes().stream().map(Change::finding).toList(), current);
+        Set<String> presentIds = new HashSet<>();
         for (FindingRecord finding : result.findings()) {
+            List<String> formerIds = formerIdsById.getOrDefault(finding.id(), List.of());
             presentIds.add(finding.id());
-            Change earlier = absentChangesById.getOrDefault(
-                    finding.id(), absentChangesById.get(formerIdsById.get(finding.id())));
+            presentIds.addAll(formerIds);
+            Change earlier = absentChangesById.get(finding.id());
+            if (earlier == null && !formerIds.isEmpty()) {
+                earlier = Objects.requireNonNull(absentChangesById.get(formerIds.get(0)));
+                // A finding that unites several inherits no id, or the acceptance of one would cover the others.
+                earlier = formerIds.size() == 1
+                        ? earlier
+                        : new Change(Status.ONGOING, finding, earlier.firstSeenAt(), "");
+            }
             presentChanges.add(
                     earlier == null
                             ? createNewChange(finding, baselineCoverage)
-                            : new Change(Status.ONGOING, finding, earlier.firstSeenAt(), ""));
+                            : earlier.createSuccessor(Status.ONGOING, finding, "", false));
         }
         absentChangesById.keySet().removeAll(presentIds);
         if (!absentChangesById.isEmpty()) {
@@ -131,7 +142,10 @@ public final class CampaignComparer {
             changesById.putIfAbsent(change.finding().id(), change);
         }
         for (Rerun rerun : reruns) {
-            if (rerun.cause() != null) {
+            boolean isListed = changesById.values().stream()
+                    .anyMatch(change -> change.status().isFailing()
+                            && change.finding().toExperiment().equals(rerun.experiment()));
+            if (rerun.cause() != null && !isListed) {
                 changesById.putIfAbsent(
                         rerun.findingId(),
                         new Change(
@@ -152,10 +166,13 @@ public final class CampaignComparer {
 
     /** Returns the finding of a failed rerun, which shows one set and one request. */
     private FindingRecord createFinding(Rerun rerun) {
-        Cause cause = Objects.requireNonNull(rerun.cause());
+        return createFinding(rerun, Objects.requireNonNull(rerun.cause()));
+    }
+
+    private FindingRecord createFinding(Rerun rerun, Cause cause) {
         Experiment experiment = rerun.experiment();
         return new FindingRecord(
-                rerun.findingId(),
+                cause.computeId(),
                 cause.kind(),
                 rerun.reason(),
                 cause,
@@ -167,7 +184,7 @@ public final class CampaignComparer {
                 1,
                 1.0 / result.scope().requestCount(),
                 rerun.evidenceDigest(),
-                Formats.formatReplayCommand(path, rerun.findingId()));
+                Formats.formatReplayCommand(path, cause.computeId()));
     }
 
     private Change createNewChange(FindingRecord finding, Optional<Coverage> baselineCoverage) {
@@ -192,19 +209,20 @@ public final class CampaignComparer {
                 .filter(run -> run.isAnswerFor(finding.toExperiment()))
                 .toList();
         // The rerun of another finding can show this cause too.
-        Optional<Rerun> sameFailure = Stream.concat(ownReruns.stream(), reruns.stream())
+        Optional<FindingRecord> sameFailure = Stream.concat(ownReruns.stream(), reruns.stream())
                 .filter(run -> run.findingId().equals(finding.id()))
                 .findFirst()
+                .map(this::createFinding)
                 .or(() -> ownReruns.stream()
-                        .filter(run -> run.cause() != null
-                                && finding.id().equals(run.cause().formerId()))
+                        .filter(run -> run.cause() != null)
+                        .flatMap(run -> findRenamedFailure(finding, run).stream())
                         .findFirst());
         if (sameFailure.isPresent()) {
-            return new Change(
+            return earlier.createSuccessor(
                     Status.ONGOING,
-                    createFinding(sameFailure.get()),
-                    earlier.firstSeenAt(),
-                    "It is outside this campaign's scope, and a rerun still fails.");
+                    sameFailure.get(),
+                    "It is outside this campaign's scope, and a rerun still fails.",
+                    false);
         }
         Optional<Rerun> rerun = ownReruns.stream().findFirst();
         if (failingSetIds.contains(finding.id())) {
@@ -232,10 +250,21 @@ public final class CampaignComparer {
         String explanation = "This campaign does not cover it: " + gap.get() + "."
                 + (rerun.isPresent() ? " A rerun did not reach its faults." : "")
                 + (isRerunMissing ? " No rerun gave an answer." : "");
-        return new Change(Status.UNKNOWN, finding, earlier.firstSeenAt(), explanation, isRerunMissing);
+        return earlier.createSuccessor(Status.UNKNOWN, finding, explanation, isRerunMissing);
+    }
+
+    /** Returns the record of {@code rerun}, a failed run of the experiment of {@code earlier}, if only its id is another. */
+    private Optional<FindingRecord> findRenamedFailure(FindingRecord earlier, Rerun rerun) {
+        FindingRecord finding = createFinding(rerun);
+        // A single run lacks the model from which the inferred search took its cause.
+        return FormerIds.hasFormerId(earlier, finding)
+                        && earlier.reason().equals(finding.reason())
+                        && !earlier.cause().comesFromEarlierRelease()
+                ? Optional.of(createFinding(rerun, earlier.cause()))
+                : Optional.of(finding).filter(successor -> formerIdMatcher.isRenamedRerun(earlier, successor));
     }
 
     private static Change withStatus(Change earlier, Status status, String explanation) {
-        return new Change(status, earlier.finding(), earlier.firstSeenAt(), explanation);
+        return earlier.createSuccessor(status, earlier.finding(), explanation, false);
     }
 }

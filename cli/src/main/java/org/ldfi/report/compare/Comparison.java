@@ -60,15 +60,26 @@ public record Comparison(
      * @param firstSeenAt the start of the first campaign, in the chain of baselines, that had the finding
      * @param explanation the evidence for {@code status}; empty if the two lists of findings show it
      * @param rerunMissing whether the status needs a rerun, and none gave an answer
+     * @param inheritedIds the other ids that this defect had in the chain of baselines, whose acceptances still cover it
      */
     public record Change(
             Status status,
             FindingRecord finding,
             Instant firstSeenAt,
             String explanation,
-            @OptionalKey boolean rerunMissing) {
+            @OptionalKey boolean rerunMissing,
+            @OptionalKey List<String> inheritedIds) {
         Change(Status status, FindingRecord finding, Instant firstSeenAt, String explanation) {
-            this(status, finding, firstSeenAt, explanation, false);
+            this(status, finding, firstSeenAt, explanation, false, List.of());
+        }
+
+        /** Returns the next status of this defect, whose record is now {@code newFinding}. */
+        Change createSuccessor(
+                Status newStatus, FindingRecord newFinding, String newExplanation, boolean isRerunMissing) {
+            List<String> ids = Stream.concat(inheritedIds.stream(), Stream.of(finding.id()))
+                    .filter(id -> !id.equals(newFinding.id()))
+                    .toList();
+            return new Change(newStatus, newFinding, firstSeenAt, newExplanation, isRerunMissing, ids);
         }
 
         /** Returns whether the finding keeps the exit code from 0, unless it is accepted. */
@@ -125,8 +136,9 @@ public record Comparison(
             Change earlier = changesById.get(finding.id());
             changesById.put(
                     finding.id(),
-                    new Change(
-                            Status.ONGOING, finding, earlier == null ? result.startedAt() : earlier.firstSeenAt(), ""));
+                    earlier == null
+                            ? new Change(Status.ONGOING, finding, result.startedAt(), "")
+                            : earlier.createSuccessor(Status.ONGOING, finding, "", false));
         }
         return createPending(
                 baseline.getPath().toString(),
@@ -139,7 +151,7 @@ public record Comparison(
             String baseline, Instant startedAt, long coldExperimentCount, Stream<Change> openChanges) {
         List<Change> changes = openChanges
                 .map(change ->
-                        new Change(Status.UNKNOWN, change.finding(), change.firstSeenAt(), "It is not compared yet."))
+                        change.createSuccessor(Status.UNKNOWN, change.finding(), "It is not compared yet.", false))
                 .toList();
         return new Comparison(baseline, startedAt, PENDING_COUNT, coldExperimentCount, changes, List.of());
     }

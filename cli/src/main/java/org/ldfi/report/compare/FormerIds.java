@@ -1,50 +1,171 @@
 package org.ldfi.report.compare;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.ExceededMaximum;
+import org.ldfi.report.DiagnosisFile;
+import org.ldfi.report.problem.ProblemGroups;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.solver.diagram.DiagramBuilder;
+import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.diagram.SetLabel;
 
-/** Recognizes the findings that a baseline of an earlier release holds under other ids, because it grouped causes coarsely. */
+/**
+ * Recognizes the findings that a baseline holds under other ids, because an earlier release or another search gave them other
+ * causes. Several defects can share a former id, so a match also needs a common fault set.
+ */
 final class FormerIds {
-    private FormerIds() {}
+    private final @Nullable CampaignDirectory baseline;
+    private final DiagnosisFile diagnoses;
 
-    /** Returns, by the id of a current finding, its former id, if one of its fault sets has that id in the baseline. */
-    static Map<String, String> findFormerIds(CampaignDirectory baseline, CampaignDirectory current) {
-        // Only later releases store this digest for real services, and their ids need no translation.
-        Set<String> baselineIds = baseline.readResult().findings().stream()
-                .filter(finding -> !finding.runsOnRealServices())
-                .map(FindingRecord::id)
-                .collect(Collectors.toSet());
-        Map<String, String> candidates = new HashMap<>();
-        List<FindingRecord> findings = current.readResult().findings();
-        Set<String> currentIds = findings.stream().map(FindingRecord::id).collect(Collectors.toSet());
+    /** @param baseline null if only the findings of the baseline are known */
+    FormerIds(@Nullable CampaignDirectory baseline) {
+        this.baseline = baseline;
+        boolean isOfEarlierRelease = baseline != null
+                && baseline.readResult().findings().stream()
+                        .anyMatch(finding -> finding.cause().comesFromEarlierRelease());
+        diagnoses = baseline != null && isOfEarlierRelease
+                ? DiagnosisFile.read(baseline)
+                : new DiagnosisFile(Map.of(), List.of());
+    }
+
+    /**
+     * Returns, by the id of each current finding that has any, the other ids under which {@code earlierFindings} holds its defect.
+     */
+    Map<String, List<String>> findFormerIds(List<FindingRecord> earlierFindings, CampaignDirectory current) {
+        boolean hasOtherSearch = baseline != null && isInferred(baseline) != isInferred(current);
+        Map<FindingRecord, List<FindingRecord>> candidates =
+                findCandidates(earlierFindings, current.readResult().findings(), hasOtherSearch);
+        BiPredicate<FindingRecord, FindingRecord> sharesSet =
+                baseline == null || candidates.isEmpty() ? (earlier, finding) -> false : compareSets(baseline, current);
+        Map<String, List<String>> formerIdsById = new HashMap<>();
+        candidates.forEach((finding, matches) -> formerIdsById.put(
+                finding.id(),
+                matches.stream()
+                        .filter(earlier -> isSameRun(earlier, finding) || sharesSet.test(earlier, finding))
+                        .map(FindingRecord::id)
+                        .toList()));
+        return formerIdsById;
+    }
+
+    /** Returns whether {@code rerun}, of the experiment that an earlier release stored as {@code earlier}, shows the same defect. */
+    boolean isRenamedRerun(FindingRecord earlier, FindingRecord rerun) {
+        return isSuccessor(earlier, rerun)
+                && (isSameRun(earlier, rerun)
+                        || hasSameOrigin(earlier, rerun)
+                        || rerun.faults().faults().stream()
+                                .allMatch(fault -> fault.kind().isOnAttempt()));
+    }
+
+    private static boolean isSuccessor(FindingRecord earlier, FindingRecord finding) {
+        return earlier.cause().comesFromEarlierRelease() && hasFormerId(finding, earlier);
+    }
+
+    /** Returns whether {@code exact} has the id of {@code coarse} as a former id, and the same kind of effect. */
+    static boolean hasFormerId(FindingRecord exact, FindingRecord coarse) {
+        return exact.cause().listFormerIds().contains(coarse.id())
+                && (ProblemGroups.getKind(exact) == ProblemGroups.getKind(coarse)
+                        || exact.reason().equals(coarse.reason()));
+    }
+
+    private static Map<FindingRecord, List<FindingRecord>> findCandidates(
+            List<FindingRecord> earlierFindings, List<FindingRecord> findings, boolean hasOtherSearch) {
+        Map<String, List<FindingRecord>> earlierByAnyId = earlierFindings.stream()
+                .flatMap(earlier -> streamIds(earlier).map(id -> Map.entry(id, earlier)))
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        Map<FindingRecord, List<FindingRecord>> candidates = new HashMap<>();
         for (FindingRecord finding : findings) {
-            String formerId = finding.cause().formerId();
-            // If both campaigns have both ids, the findings match without a comparison of their sets.
-            boolean isMatched = baselineIds.contains(finding.id()) && currentIds.contains(formerId);
-            if (formerId != null && baselineIds.contains(formerId) && !isMatched) {
-                candidates.put(finding.id(), formerId);
+            List<FindingRecord> matches = streamIds(finding)
+                    .map(earlierByAnyId::get)
+                    .filter(Objects::nonNull)
+                    .flatMap(List::stream)
+                    .distinct()
+                    .filter(earlier -> isSuccessor(earlier, finding)
+                            || (hasOtherSearch && (hasFormerId(finding, earlier) || hasFormerId(earlier, finding))))
+                    .filter(earlier -> !hasNewCounter(earlier, finding, earlierFindings))
+                    .toList();
+            if (!matches.isEmpty()) {
+                candidates.put(finding, matches);
             }
         }
-        Map<String, String> formerIdsById = new HashMap<>();
-        if (!candidates.isEmpty()) {
-            DiagramBuilder renamed = new DiagramBuilder();
-            renamed.addDiagram(current.readFailingSets().withoutRequests());
-            renamed.retainDiagram(
-                    baseline.readFailingSets().withoutRequests(),
-                    (labels, formerLabels) -> labels.stream()
-                            .filter(label -> formerLabels.stream()
-                                    .anyMatch(former -> former.findingId().equals(candidates.get(label.findingId()))))
-                            .toList());
-            renamed.build()
-                    .countSets((label, size, count) ->
-                            formerIdsById.put(label.findingId(), candidates.get(label.findingId())));
-        }
-        return formerIdsById;
+        return candidates;
+    }
+
+    /**
+     * Returns a test of whether an earlier and a current finding share a fault set. The crash of an instance fails every endpoint that
+     * calls it, whereas the path of an attempt belongs to one. So a crash counts only if the finding has no other sets, and the same
+     * origin.
+     */
+    private BiPredicate<FindingRecord, FindingRecord> compareSets(
+            CampaignDirectory baseline, CampaignDirectory current) {
+        FailingSetDiagram earlierSets = baseline.readFailingSets();
+        FailingSetDiagram sets = current.readFailingSets().withoutRequests();
+        DiagramBuilder commonSets = new DiagramBuilder();
+        commonSets.addDiagram(sets);
+        commonSets.retainDiagram(
+                earlierSets.withoutRequests(),
+                (labels, earlierLabels) -> labels.stream()
+                        .flatMap(label -> earlierLabels.stream()
+                                .map(earlier -> new SetLabel(
+                                        label.seed(),
+                                        label.requests(),
+                                        earlier.findingId() + label.findingId(),
+                                        false)))
+                        .distinct()
+                        .toList());
+        Set<String> idPairs = listIdsWithAttemptSets(commonSets.build());
+        Set<String> idsWithAttemptSets = listIdsWithAttemptSets(sets);
+        return (earlier, finding) -> idsWithAttemptSets.contains(finding.id())
+                ? idPairs.contains(earlier.id() + finding.id())
+                : hasSameOrigin(earlier, finding)
+                        && earlierSets.findSubsets(finding.faults()).stream()
+                                .anyMatch(set -> set.findingId().equals(earlier.id()));
+    }
+
+    /** A cause of an earlier release lacks the endpoint, and may mask the step. Its diagnosis has both, as the names of calls. */
+    private boolean hasSameOrigin(FindingRecord earlier, FindingRecord finding) {
+        Set<String> names = new HashSet<>(List.of("", earlier.cause().subject()));
+        diagnoses.findDiagnosis(earlier).stream()
+                .flatMap(diagnosis -> diagnosis.listOriginPath().stream())
+                .forEach(label -> names.addAll(List.of(SpanNames.getCallName(label), SpanNames.maskUrlIds(label))));
+        return !earlier.cause().comesFromEarlierRelease()
+                || (names.contains(finding.cause().endpoint())
+                        && names.contains(finding.cause().subject()));
+    }
+
+    private static boolean hasNewCounter(
+            FindingRecord earlier, FindingRecord finding, List<FindingRecord> earlierFindings) {
+        return !ExceededMaximum.findCounter(finding.cause().mechanism())
+                        .equals(ExceededMaximum.findCounter(earlier.cause().mechanism()))
+                && ProblemGroups.findCounterFinding(finding, earlierFindings).isEmpty();
+    }
+
+    private static Set<String> listIdsWithAttemptSets(FailingSetDiagram sets) {
+        return sets.countSetsWithout(fault -> !fault.kind().isOnAttempt()).keySet();
+    }
+
+    private static boolean isSameRun(FindingRecord earlier, FindingRecord finding) {
+        return !finding.runsOnRealServices()
+                && earlier.toExperiment().equals(finding.toExperiment())
+                && earlier.evidenceDigest().equals(finding.evidenceDigest());
+    }
+
+    private static Stream<String> streamIds(FindingRecord finding) {
+        return Stream.concat(Stream.of(finding.id()), finding.cause().listFormerIds().stream());
+    }
+
+    private static boolean isInferred(CampaignDirectory directory) {
+        return directory.readResult().scope().search().equals("inferred");
     }
 }

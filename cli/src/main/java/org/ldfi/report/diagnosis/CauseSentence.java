@@ -2,9 +2,11 @@ package org.ldfi.report.diagnosis;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.model.Cause;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
@@ -26,7 +28,8 @@ public final class CauseSentence {
     /** Returns a name for the cause that, like the finding's id, is the same in every campaign. */
     public static String formatTitle(Cause cause) {
         return (cause.service().isEmpty() ? "" : cause.service() + " / ") + cause.subject() + ": "
-                + ResultText.describeReason(cause.mechanism());
+                + ResultText.describeReason(cause.mechanism())
+                + (cause.endpoint() == null || cause.endpoint().isEmpty() ? "" : " (in " + cause.endpoint() + ")");
     }
 
     /** Returns a sentence such as {@code When drm-standby.2 is down, every attempt of call tv-cert in drm fails.} */
@@ -81,6 +84,12 @@ public final class CauseSentence {
 
     private static String describeEffect(FindingRecord finding) {
         Cause cause = finding.cause();
+        Optional<String> counter = ExceededMaximum.findCounter(cause.mechanism());
+        if (counter.isPresent()) {
+            return describeMechanism(
+                            finding, ExceededMaximum.removeCounter(cause).mechanism()) + ", and counter "
+                    + counter.get() + " exceeds its limit";
+        }
         int effectIndex = cause.mechanism().indexOf(FailurePath.EFFECT_SEPARATOR);
         // The faults already say that an attempt failed.
         return effectIndex < 0

@@ -40,6 +40,20 @@ public record Diagnosis(
                 .findFirst();
     }
 
+    /** Returns the labels of the cause's node and of its ancestors. */
+    public List<String> listOriginPath() {
+        return root == null ? List.of() : listOriginPath(root);
+    }
+
+    private static List<String> listOriginPath(Node node) {
+        List<String> labels = node.children().stream()
+                .flatMap(child -> listOriginPath(child).stream())
+                .toList();
+        return node.origin() || !labels.isEmpty()
+                ? Stream.concat(Stream.of(node.label()), labels.stream()).toList()
+                : labels;
+    }
+
     /** Returns the services whose counter additions the diagnosis shows. */
     public Set<String> findCountingServices() {
         Set<String> services = new TreeSet<>();

@@ -90,6 +90,11 @@ public final class FindingText {
         if (acceptance == null) {
             return "";
         }
+        if (!entry.accepted() && entry.finding().cause().listFormerIds().contains(acceptance.id())) {
+            return "not accepted: renew the entry " + acceptance.id() + " (owner " + acceptance.owner()
+                    + "), whose id several defects can share; if it was written for this one, change its id to "
+                    + entry.finding().id();
+        }
         return (entry.accepted() ? "accepted until " : "acceptance expired on ") + acceptance.expires() + " (owner "
                 + acceptance.owner() + "): " + acceptance.reason();
     }

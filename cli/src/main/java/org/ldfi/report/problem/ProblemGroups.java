@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Cause;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.trace.CallSite;
@@ -25,17 +27,19 @@ import org.ldfi.solver.diagram.FailingSetDiagram;
 public final class ProblemGroups {
     private record Call(String service, String name) {}
 
+    private final List<FindingRecord> allFindings;
     private final Map<String, ProblemKey> ownKeysByFindingId = new HashMap<>();
     /** For a service whose problem the change in its only caller removes too, that caller. */
     private final Map<String, String> coveringCallersByService = new HashMap<>();
 
     /** @param calls every call that the target can make, or none if some are unknown */
     public ProblemGroups(List<FindingRecord> findings, List<CallSite> calls) {
+        allFindings = findings;
         Map<String, Set<String>> callNamesByService = new HashMap<>();
         Set<Call> failedCalls = new HashSet<>();
         for (FindingRecord finding : findings) {
             Cause cause = finding.cause();
-            ProblemKey key = ProblemKey.of(cause);
+            ProblemKey key = ProblemKey.of(ExceededMaximum.removeCounter(cause));
             ownKeysByFindingId.put(finding.id(), key);
             if (key.kind() == ProblemKind.UNHANDLED_CALLS) {
                 callNamesByService
@@ -49,7 +53,9 @@ public final class ProblemGroups {
         Map<String, Set<Call>> requiredCallsByCallee = new HashMap<>();
         for (CallSite site : calls) {
             Call call = new Call(SpanNames.getServiceName(site.callerInstance()), site.toCallName());
-            if (callNamesByService.getOrDefault(call.service(), Set.of()).contains(call.name())) {
+            // A required call has no finding if another call always fails first under the same faults.
+            if (site.required()
+                    || callNamesByService.getOrDefault(call.service(), Set.of()).contains(call.name())) {
                 requiredCallsByCallee
                         .computeIfAbsent(site.toService(), absent -> new HashSet<>())
                         .add(call);
@@ -69,9 +75,28 @@ public final class ProblemGroups {
         });
     }
 
+    /** Returns the kind of {@code finding}, apart from an {@link ExceededMaximum}. */
+    public static ProblemKind getKind(FindingRecord finding) {
+        return ProblemKey.of(ExceededMaximum.removeCounter(finding.cause())).kind();
+    }
+
+    /** Returns the one of {@code findings} that has only the {@link ExceededMaximum} of {@code finding}, without a failed entry. */
+    public static Optional<FindingRecord> findCounterFinding(FindingRecord finding, List<FindingRecord> findings) {
+        return ExceededMaximum.findCounter(finding.cause().mechanism())
+                .map(ProblemKey::ofMaximum)
+                .flatMap(key -> findings.stream()
+                        .filter(other -> ProblemKey.of(other.cause()).equals(key))
+                        .findFirst());
+    }
+
+    /** Returns the id of the problem that {@code finding} is without any other finding. */
+    public static String computeOwnProblemId(FindingRecord finding) {
+        return ProblemKey.of(finding.cause()).computeId();
+    }
+
     /** Returns the ids of the problems whose acceptance covers {@code finding}: its problem's, and that of its own place. */
     public List<String> listProblemIds(FindingRecord finding) {
-        return Stream.of(getKey(finding), getOwnKey(finding))
+        return Stream.of(getKey(finding), getOwnKey(finding), ProblemKey.of(finding.cause()))
                 .map(ProblemKey::computeId)
                 .distinct()
                 .toList();
@@ -141,6 +166,11 @@ public final class ProblemGroups {
     }
 
     private ProblemKey getKey(FindingRecord finding) {
+        // An exceeded maximum is a problem of its own, unless another finding reports that counter.
+        if (ExceededMaximum.findCounter(finding.cause().mechanism()).isPresent()
+                && findCounterFinding(finding, allFindings).isEmpty()) {
+            return ProblemKey.of(finding.cause());
+        }
         ProblemKey key = getOwnKey(finding);
         return key.kind() == ProblemKind.UNHANDLED_CALLS ? ProblemKey.ofCalls(findCoveringService(key.service())) : key;
     }

@@ -1,8 +1,10 @@
 package org.ldfi.report.problem;
 
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.model.Cause;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
 
@@ -19,15 +21,22 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
 
     /** Matches the reasons that say no more than that the request ended with an error. */
     private static final Pattern CLEAN_FAILURE = Pattern.compile(
-            "the response has status|the connection closed|entry result is (error|timeout|unavailable)|entry (error|timeout|unavailable)");
+            "the response has status (?![123])|the connection closed|entry result is (error|timeout|unavailable)|entry (error|timeout|unavailable)");
 
     static ProblemKey of(Cause cause) {
         String service = cause.service();
         String subject = cause.subject();
         String mechanism = cause.mechanism();
         int effectIndex = mechanism.indexOf(FailurePath.EFFECT_SEPARATOR);
+        Optional<String> counter = ExceededMaximum.findCounter(mechanism);
         if (cause.kind() == Outcome.MISSING_EVIDENCE) {
             return new ProblemKey(ProblemKind.MISSING_EVIDENCE, service, subject, "");
+        } else if (counter.isPresent()) {
+            return new ProblemKey(
+                    ProblemKind.WRONG_COUNT,
+                    "",
+                    counter.get(),
+                    of(ExceededMaximum.removeCounter(cause)).computeId());
         } else if (subject.equals(Results.PROCESS_EXITED)) {
             return new ProblemKey(ProblemKind.PROCESS_EXIT, "", "", mechanism);
         } else if (effectIndex >= 0) {
@@ -54,6 +63,10 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
         boolean isClean = CLEAN_FAILURE.matcher(mechanism).lookingAt() || isHang(mechanism);
         return new ProblemKey(
                 isClean ? ProblemKind.UNTRACED_FAILURE : ProblemKind.FAILED_CHECK, service, "", mechanism);
+    }
+
+    static ProblemKey ofMaximum(String counter) {
+        return new ProblemKey(ProblemKind.WRONG_COUNT, "", counter, FailurePath.COUNT_AT_LEAST);
     }
 
     static ProblemKey ofCalls(String service) {

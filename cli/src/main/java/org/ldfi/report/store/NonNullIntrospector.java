@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -21,8 +22,13 @@ import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 final class NonNullIntrospector extends JacksonAnnotationIntrospector {
     private static final long serialVersionUID = 1;
     /** The model cannot use this package's annotation. */
-    private static final Map<Class<?>, String> OPTIONAL_MODEL_KEYS =
-            Map.of(Cause.class, "formerId", Experiment.class, "probeId", SearchOptions.class, "warmProbes");
+    private static final Map<Class<?>, Set<String>> OPTIONAL_MODEL_KEYS = Map.of(
+            Cause.class,
+            Set.of("endpoint", "formerId", "otherIds"),
+            Experiment.class,
+            Set.of("probeId"),
+            SearchOptions.class,
+            Set.of("warmProbes"));
 
     @Override
     public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {
@@ -47,7 +53,9 @@ final class NonNullIntrospector extends JacksonAnnotationIntrospector {
 
     private static boolean isOptional(RecordComponent component) {
         return component.isAnnotationPresent(OptionalKey.class)
-                || component.getName().equals(OPTIONAL_MODEL_KEYS.get(component.getDeclaringRecord()));
+                || OPTIONAL_MODEL_KEYS
+                        .getOrDefault(component.getDeclaringRecord(), Set.of())
+                        .contains(component.getName());
     }
 
     private static @Nullable RecordComponent findComponent(Annotated member) {

@@ -1,16 +1,33 @@
 package org.ldfi.report.trace;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.report.store.OptionalKey;
 
 /**
  * One attempt, as fault ids refer to it.
  *
  * @param callerInstance empty for a call of the client
+ * @param endpoint the called endpoint, if the call is from the model of a mesh; otherwise empty
+ * @param required whether the call is from that model, and no step on its call path maps every failure to a success
  */
-public record CallSite(String path, String callerInstance, String instance) {
+public record CallSite(
+        String path,
+        String callerInstance,
+        String instance,
+
+        @OptionalKey @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        String endpoint,
+
+        @OptionalKey @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean required) {
+    public CallSite(String path, String callerInstance, String instance) {
+        this(path, callerInstance, instance, "", false);
+    }
+
     /** Returns the attempt path in the subject of a drop or a mid-run crash. */
     public static String getAttemptPath(Fault fault) {
         return fault.getLocation();

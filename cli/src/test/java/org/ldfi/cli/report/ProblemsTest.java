@@ -98,6 +98,17 @@ class ProblemsTest {
     }
 
     @Test
+    void aSecondCallerWhoseFailureIsHiddenByTheFirstStillRequiresTheService() {
+        String mesh = replaceOnce(MESH, "{call: ads.get, timeout_ms: 20}", "{call: cart.get, timeout_ms: 50}");
+
+        Run run = campaigns.runMesh("out", mesh, "--max-faults=1", "--fault-kinds=crash");
+
+        assertThat(run.readProblems())
+                .map(Problem::change)
+                .contains("In cart, add a fallback or a degraded answer for store.get.");
+    }
+
+    @Test
     void aCallThatOnlyAnswersTooLateNeedsALongerTimeout() {
         String mesh = replaceOnce(MESH, "store.get, timeout_ms: 20", "store.get, timeout_ms: 200" + OPTIONAL);
 
@@ -129,7 +140,7 @@ class ProblemsTest {
     }
 
     @Test
-    void theAcceptedIdOfACompensationCoversEveryCauseBehindIt() {
+    void theAcceptedIdOfACompensationMustBeRenewedWithoutABaseline() {
         String mesh = replaceOnce(
                 MESH,
                 "{call: offers.get,",
@@ -140,7 +151,8 @@ class ProblemsTest {
         Run run = campaigns.runMesh(
                 "out", mesh, "--max-faults=1", "--include=crash:ads*", "--include=crash:prices*", "--accepted", file);
 
-        run.invocation().assertExitCode(ExitCode.OK);
+        run.invocation().assertExitCode(ExitCode.FINDINGS);
+        assertThat(run.invocation().out()).contains("renew the entry " + formerId);
         assertThat(run.readResult().findings())
                 .map(finding -> finding.cause().subject())
                 .containsExactly("ads.get", "prices.get");

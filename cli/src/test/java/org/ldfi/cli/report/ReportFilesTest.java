@@ -31,10 +31,10 @@ class ReportFilesTest {
     void junitHasOneFailureForEachFindingWithItsReplayCommand() throws Exception {
         Run run = campaigns.run("out", MESH);
 
-        assertThat(queryJunit(run, "count(//failure)")).isEqualTo("4");
+        assertThat(queryJunit(run, "count(//failure)")).isEqualTo("5");
         assertThat(queryJunit(run, "concat(//@tests, ' ', //@failures, ' ', count(//error))"))
-                .isEqualTo("5 4 0");
-        assertThat(queryJunit(run, "count(//testcase[@time]) = 5 and sum(//testcase/@time) = //testsuite/@time"))
+                .isEqualTo("6 5 0");
+        assertThat(queryJunit(run, "count(//testcase[@time]) = 6 and sum(//testcase/@time) = //testsuite/@time"))
                 .isEqualTo("true");
         for (FindingRecord finding : run.readResult().findings()) {
             assertThat(queryJunit(run, "//testcase[starts-with(@name, '" + finding.id() + "')]/failure"))
@@ -98,7 +98,11 @@ class ReportFilesTest {
                         .map(JsonNode::asString))
                 .containsExactly(run.findBySubject("charges").id());
         assertThat(services.get("cdn").get("removed_finding_ids").valueStream().map(JsonNode::asString))
-                .containsExactly(run.findBySubject("cdn.get").id());
+                .hasSize(2)
+                .containsExactlyInAnyOrderElementsOf(run.readResult().findings().stream()
+                        .filter(finding -> finding.cause().subject().equals("cdn.get"))
+                        .map(FindingRecord::id)
+                        .toList());
     }
 
     @Test

@@ -49,12 +49,15 @@ class SecondCauseTest {
     }
 
     @Test
-    void anAcceptedIdThatNoFindingHasAnyMoreCoversTheFindingThatHadIt() {
+    void anInvertedTimeoutIsNotCoveredEvenIfTheAcceptedFindingIsAbsent() {
         Run run = campaigns.runMesh(
                 "after", INVERTED_MESH, "--max-faults=1", "--include=*telemetry*", "--accepted", acceptedFile);
 
-        run.invocation().assertExitCode(ExitCode.OK);
-        assertThat(run.invocation().out()).doesNotContain("not among the findings");
+        run.invocation().assertExitCode(ExitCode.FINDINGS);
+        assertThat(run.invocation().out())
+                .contains("renew the entry "
+                        + baseline.readResult().findings().get(0).id())
+                .doesNotContain("not among the findings");
         assertThat(run.readResult().findings())
                 .map(FindingRecord::id)
                 .hasSize(1)

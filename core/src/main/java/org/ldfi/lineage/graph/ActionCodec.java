@@ -111,6 +111,7 @@ public final class ActionCodec {
                     .setTimeoutMs(rpc.timeoutMs())
                     .setLatencyMs(rpc.latencyMs());
             Optional.ofNullable(rpc.input()).ifPresent(builder::setInput);
+            Optional.ofNullable(rpc.endpoint()).ifPresent(builder::setEndpoint);
         } else if (kind instanceof SpanKind.Deadline deadline) {
             message.setDeadlineMs(deadline.timeoutMs());
         } else if (kind instanceof SpanKind.Race race) {
@@ -151,7 +152,8 @@ public final class ActionCodec {
                         rpc.getInstance(),
                         rpc.getTimeoutMs(),
                         rpc.getLatencyMs(),
-                        rpc.hasInput() ? rpc.getInput() : null);
+                        rpc.hasInput() ? rpc.getInput() : null,
+                        rpc.hasEndpoint() ? rpc.getEndpoint() : null);
             case DEADLINE_MS -> new SpanKind.Deadline(message.getDeadlineMs());
             case RACE -> decodeRace(message.getRace());
             case COUNTER_ADD -> new SpanKind.CounterAdd(message.getCounterAdd());

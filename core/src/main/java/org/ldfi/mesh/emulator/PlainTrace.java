@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Request;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
@@ -17,7 +18,6 @@ import org.ldfi.model.SpanKind;
  * keep their length.
  */
 final class PlainTrace {
-    private static final String FINAL_CHECK_RESULT = "final check failed";
     private static final long LOST_PARENT = -1;
     private static final Comparator<Node> SIBLING_ORDER =
             Comparator.<Node>comparingLong(node -> node.startMs).thenComparing(node -> node.name);
@@ -57,6 +57,14 @@ final class PlainTrace {
         List<Node> roots = new ArrayList<>();
         while (cursor < source.size()) {
             visitTree(roots);
+        }
+        String result = roots.get(0).span.result();
+        if (result.startsWith(Results.ENTRY_PREFIX)
+                && ExceededMaximum.findCounter(result).isEmpty()) {
+            // The tests of the maxima were all false, and the client's result stands.
+            roots.get(0)
+                    .children
+                    .removeIf(child -> child.span.kind() instanceof SpanKind.CounterTest test && test.isFinal());
         }
         roots.subList(1, roots.size()).sort(SIBLING_ORDER);
         addSpans(roots.get(0), Span.NO_PARENT);
@@ -136,8 +144,8 @@ final class PlainTrace {
         SpanKind kind = isAccess(span) ? span.kind() : SpanKind.Internal.PLAIN;
         int childCount = node.children.size();
         if (span.kind() instanceof SpanKind.Rpc rpc) {
-            kind = SpanKind.Rpc.ofPlain(
-                    rpc.instance(), digests.getDigest(Objects.requireNonNull(rpc.input()), request));
+            kind = SpanKind.Rpc.ofPlain(rpc.instance(), digests.getDigest(Objects.requireNonNull(rpc.input()), request))
+                    .withEndpoint(rpc.endpoint());
             childCount = span.childCount();
         }
         int id = spans.size();
@@ -149,8 +157,11 @@ final class PlainTrace {
 
     /** With noise, no counter is declared, so a failed check does not name one. */
     private String maskResult(Span span) {
-        return noise != 0 && span.parent() == Span.NO_PARENT && span.result().startsWith("counter ")
-                ? FINAL_CHECK_RESULT
+        return noise != 0
+                        && span.parent() == Span.NO_PARENT
+                        && (span.result().startsWith("counter ")
+                                || ExceededMaximum.findCounter(span.result()).isPresent())
+                ? Results.FINAL_CHECK_FAILED
                 : span.result();
     }
 

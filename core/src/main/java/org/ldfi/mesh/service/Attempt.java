@@ -18,7 +18,8 @@ final class Attempt extends Activity {
                 request.getInstanceName(),
                 site.getCall().getAction().timeoutMs(),
                 scope.host().getMesh().getNetworkLatencyMs(),
-                site.getCallPath());
+                site.getCallPath(),
+                site.getEndpointName());
     }
 
     void sendRequest() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class CallSite {
     private final int index;
     private final String callPath;
+    private final String endpointName;
     private final @Nullable String link;
     private final CallPlan call;
     private final CompiledEndpoint endpoint;
@@ -24,6 +25,7 @@ public final class CallSite {
             List<CallSite> children) {
         this.index = index;
         this.callPath = callPath;
+        this.endpointName = call.getAction().getTarget();
         this.link = link;
         this.call = call;
         this.endpoint = endpoint;
@@ -47,7 +49,7 @@ public final class CallSite {
 
     /** Returns {@code SERVICE.ENDPOINT} of the callee. */
     public String getEndpointName() {
-        return call.getAction().getTarget();
+        return endpointName;
     }
 
     /** Returns the attributes that the callee's own steps test. */

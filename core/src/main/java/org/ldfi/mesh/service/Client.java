@@ -6,13 +6,15 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.Result;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 
 /**
  * The client of one run, whose span is the root. Its result is {@code pass} or the first of {@code export NAME},
- * {@code report NAME}, {@code entry RESULT} and {@code counter NAME} that applies.
+ * {@code report NAME}, {@code entry RESULT} and {@code counter NAME} that applies. A request that failed need not reach a counter's
+ * minimum, but must keep its {@linkplain ExceededMaximum maximum}.
  */
 public final class Client {
     private static final int ENTRY = 0;
@@ -91,21 +93,27 @@ public final class Client {
             root.recordSpan(endMs, label);
             return label + " failed";
         }
-        if (!host.getMesh().getMesh().expectation().results().contains(entryResult)) {
-            root.recordSpan(endMs, "entry " + entryResult.getLabel());
-            return "entry result is " + entryResult.getLabel();
-        }
+        boolean hasEntryFailed =
+                !host.getMesh().getMesh().expectation().results().contains(entryResult);
+        String result = hasEntryFailed ? Results.ENTRY_PREFIX + entryResult.getLabel() : Results.PASS;
+        String reason = hasEntryFailed ? "entry result is " + entryResult.getLabel() : null;
         for (int index = 0; finalCounters != null && index < plan.checks().size(); index++) {
             ClientPlan.CounterCheck check = plan.checks().get(index);
+            if (hasEntryFailed && check.isMinimum()) {
+                continue;
+            }
             SpanKind.CounterTest kind = check.test().kind();
             int value = finalCounters.applyAsInt(check.test().counter().index());
             if (root.testCounter(check.spanName(), check.test(), value, endMs) != check.isMinimum()) {
-                root.recordSpan(endMs, "counter " + kind.key());
-                return "counter " + kind.key() + " is " + value + ", expected "
+                root.recordSpan(
+                        endMs,
+                        hasEntryFailed ? ExceededMaximum.appendCounter(result, kind.key()) : "counter " + kind.key());
+                return (hasEntryFailed ? reason + ", and " : "") + "counter " + kind.key() + " is " + value
+                        + ", expected "
                         + (check.isMinimum() ? "at least " + kind.atLeast() : "at most " + (kind.atLeast() - 1));
             }
         }
-        root.recordSpan(endMs, Results.PASS);
-        return null;
+        root.recordSpan(endMs, result);
+        return reason;
     }
 }

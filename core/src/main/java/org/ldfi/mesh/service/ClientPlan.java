@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Expectation;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.Step;
+import org.ldfi.model.SpanKind;
 
 /** The compiled client: the entry step, the telemetry steps and the final counter checks. */
 record ClientPlan(Plan entry, @Nullable TelemetryPlan telemetry, List<CounterCheck> checks, List<CallPlan> calls) {
@@ -32,7 +33,10 @@ record ClientPlan(Plan entry, @Nullable TelemetryPlan telemetry, List<CounterChe
                 checks.add(new CounterCheck("(min)" + bound.counter(), counter.createTest(bound.min(), true), true));
             }
             if (max != null) {
-                checks.add(new CounterCheck("(max)" + bound.counter(), counter.createTest(max + 1, true), false));
+                checks.add(new CounterCheck(
+                        SpanKind.CounterTest.MAXIMUM_PREFIX + bound.counter(),
+                        counter.createTest(max + 1, true),
+                        false));
             }
         }
         TelemetryPlan telemetry =

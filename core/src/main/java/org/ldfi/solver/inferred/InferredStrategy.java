@@ -227,7 +227,7 @@ public final class InferredStrategy implements Strategy {
     @Override
     public Cause refineCause(Experiment experiment, Cause traced) {
         Cause known = modelCauses.get(experiment);
-        return known == null ? traced : traced.refine(known.service(), known.subject(), known.mechanism());
+        return known == null ? traced : traced.refine(known);
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.InjectionPoints;
+import org.ldfi.lineage.SpanNames;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.generator.HostileMeshGenerator;
 import org.ldfi.meshfile.MeshFile;
@@ -92,13 +93,15 @@ class PlainEmulatorTest {
         assertThat(evidence.structured() || evidence.attributesTraced()).isFalse();
         String reason = Objects.toString(evidence.reason());
         if (reason.contains("counter")) {
-            assertThat(evidence.promises().checkKeys()).contains(reason.substring("counter ".length()));
+            assertThat(evidence.promises().checkKeys())
+                    .contains(reason.substring(reason.indexOf("counter ") + "counter ".length()));
         }
         for (Span span : evidence.spans()) {
             assertThat(span.stage()).isZero();
             assertThat(span.group()).isNull();
             if (span.kind() instanceof SpanKind.Rpc rpc) {
-                assertThat(rpc).isEqualTo(SpanKind.Rpc.ofPlain(rpc.instance(), rpc.input()));
+                assertThat(rpc.withEndpoint(null)).isEqualTo(SpanKind.Rpc.ofPlain(rpc.instance(), rpc.input()));
+                assertThat(rpc.endpoint()).matches(SpanNames.getServiceName(rpc.instance()) + "\\.[\\w-]+");
                 assertThat(rpc.input()).matches("[0-9a-f-]+");
             } else if (span.kind() instanceof SpanKind.CounterAdd addition) {
                 assertThat(evidence.promises().stateKeys()).contains(addition.key());

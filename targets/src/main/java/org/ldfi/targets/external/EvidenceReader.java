@@ -58,7 +58,9 @@ public final class EvidenceReader {
         } catch (StreamConstraintsException e) {
             throw new LimitExceededException("the target's answer exceeds a limit: " + e.getOriginalMessage());
         } catch (JacksonException e) {
-            throw new MalformedAnswerException(e.getOriginalMessage());
+            // The first line becomes a reason, which must repeat. The parser quotes text that may hold a time or a
+            // process id.
+            throw new MalformedAnswerException("the line is not valid JSON\n" + e.getOriginalMessage());
         }
     }
 

@@ -93,11 +93,12 @@ public final class EvidenceWriter {
             writeFlag(json, "opaque", internal.opaque());
         } else if (kind instanceof SpanKind.Rpc rpc) {
             json.writeStringProperty("kind", "rpc").writeStringProperty("instance", rpc.instance());
-            if (isStructured || !rpc.equals(SpanKind.Rpc.ofPlain(rpc.instance(), rpc.input()))) {
+            if (isStructured || !rpc.withEndpoint(null).equals(SpanKind.Rpc.ofPlain(rpc.instance(), rpc.input()))) {
                 json.writeNumberProperty("timeout_ms", rpc.timeoutMs())
                         .writeNumberProperty("latency_ms", rpc.latencyMs());
             }
             writeOptional(json, "input", rpc.input());
+            writeOptional(json, "endpoint", rpc.endpoint());
         } else if (kind instanceof SpanKind.Deadline deadline) {
             json.writeStringProperty("kind", "deadline").writeNumberProperty("timeout_ms", deadline.timeoutMs());
         } else if (kind instanceof SpanKind.Race race) {

@@ -33,6 +33,7 @@ final class SpanReader {
     private boolean opaque;
     private @Nullable String input;
     private @Nullable String instance;
+    private @Nullable String endpoint;
     private @Nullable Long timeoutMs;
     private @Nullable Long latencyMs;
     private @Nullable String key;
@@ -77,6 +78,7 @@ final class SpanReader {
             case "opaque" -> opaque = readBoolean(json, field);
             case "input" -> input = readString(json, field);
             case "instance" -> instance = readString(json, field);
+            case "endpoint" -> endpoint = readString(json, field);
             case "timeout_ms" -> timeoutMs = readLong(json, field);
             case "latency_ms" -> latencyMs = readLong(json, field);
             case "key" -> key = readString(json, field);
@@ -142,7 +144,8 @@ final class SpanReader {
                         requireField(instance, "instance"),
                         Objects.requireNonNullElse(timeoutMs, SpanKind.Rpc.NOT_REPORTED),
                         Objects.requireNonNullElse(latencyMs, SpanKind.Rpc.NOT_REPORTED),
-                        input);
+                        input,
+                        endpoint);
             case "deadline" -> new SpanKind.Deadline(requireField(timeoutMs, "timeout_ms"));
             case "race" ->
                 new SpanKind.Race(

@@ -91,7 +91,7 @@ final class CauseFinder {
             } catch (TooManyVariantsException exception) {
                 break;
             }
-            cause = new Cause(cause.kind(), cause.service(), cause.subject(), cause.mechanism());
+            cause = cause.withoutFormerIds();
             if (cause.mechanism().contains(SlowestCalls.VARIOUS) && !variousHandlers.isEmpty()) {
                 return new Outcome(null, variousHandlers.subList(0, 1), slowestCalls.findDelay(variousHandlers.get(0)));
             } else if (common != null && !common.equals(cause)) {

@@ -137,6 +137,9 @@ final class Knowledge {
                 throw new ModelException(record, "its attempt " + attempt.name() + " has no input");
             }
             Site child = internChild(site, attempt.name(), attempt.instance(), attempt.input());
+            if (attempt.endpoint() != null) {
+                child.getHandler().setEndpoint(attempt.endpoint());
+            }
             record.calleesByCall
                     .computeIfAbsent(Invocation.getCallName(attempt.name()), key -> new LinkedHashSet<>())
                     .add(getRecord(child));

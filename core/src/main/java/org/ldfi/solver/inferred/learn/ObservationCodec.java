@@ -39,6 +39,9 @@ final class ObservationCodec {
                     .setStartMs(attempt.startMs())
                     .setDurationMs(attempt.endMs() - attempt.startMs())
                     .setForwarded(attempt.isForwarded());
+            if (attempt.endpoint() != null) {
+                builder.setEndpoint(strings.internValue(attempt.endpoint()));
+            }
             Trace callee = attempt.callee();
             message.addAttempts(callee == null ? builder : builder.setCallee(encodeTrace(callee)));
         }
@@ -60,6 +63,7 @@ final class ObservationCodec {
                         strings.get(attempt.getName()),
                         strings.get(attempt.getInstance()),
                         strings.get(attempt.getInput()),
+                        attempt.hasEndpoint() ? strings.get(attempt.getEndpoint()) : null,
                         strings.get(attempt.getValue()),
                         attempt.getStartMs(),
                         attempt.getStartMs() + attempt.getDurationMs(),

@@ -98,6 +98,7 @@ final class TraceReader {
                 span.name(),
                 rpc.instance(),
                 Objects.requireNonNullElse(rpc.input(), ""),
+                rpc.endpoint(),
                 span.result(),
                 span.startMs() - handler.startMs(),
                 span.endMs() - handler.startMs(),

@@ -9,8 +9,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Cause;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
+import org.ldfi.model.SpanKind;
 
 /** Follows a predicted failure down to its origin. It decides only how failing sets are grouped into findings. */
 public final class Causes {
@@ -36,7 +38,7 @@ public final class Causes {
     /** Returns the cause of the failing whole run {@code client}. */
     public static Cause findCause(Execution client) {
         if (!client.value.equals(Results.PASS)) {
-            return new Causes(client).followResult();
+            return ExceededMaximum.addCounter(new Causes(client).followResult(), client.getValue());
         }
         if (client.finalTests.isEmpty()) {
             return new Cause(Outcome.VIOLATION, "", "final check", "returned " + client.getValue());
@@ -74,15 +76,21 @@ public final class Causes {
         return model.getAccesses().stream()
                 .filter(test -> culprits.get(test.feature()))
                 .findFirst()
-                .map(test -> createCause(test.operation().key(), "counter limit reached"));
+                .map(test -> new Cause(
+                        Outcome.VIOLATION, getService(), test.operation().key(), "counter limit reached"));
     }
 
     private Cause createCause(String subject, String mechanism) {
-        return new Cause(
-                Outcome.VIOLATION,
-                execution.instance == null ? "" : SpanNames.getServiceName(execution.instance),
-                subject,
-                mechanism);
+        String callPath = execution.site.getCallPath();
+        Handler handler = execution.site.getHandler();
+        String endpoint = SpanNames.getEndpointName(
+                callPath.substring(callPath.lastIndexOf('/') + 1),
+                SpanKind.Rpc.ofPlain("", handler.getInput()).withEndpoint(handler.findEndpoint()));
+        return new Cause(Outcome.VIOLATION, getService(), subject, mechanism).refineEndpoint(endpoint);
+    }
+
+    private String getService() {
+        return execution.instance == null ? "" : SpanNames.getServiceName(execution.instance);
     }
 
     private @Nullable Execution findFailedCallee(Node.Call call) {

@@ -25,7 +25,7 @@ public final class Execution {
 
     long endMs;
     String value = "";
-    /** For the client of a whole run that saw no failure: the result of the final check. */
+    /** For the client of a whole run: the result of the final check, if that check applies. */
     @Nullable
     String checkResult;
 

@@ -13,6 +13,7 @@ public final class Handler {
     private FinalCheck finalCheck = FinalCheck.NONE;
     private @Nullable HandlerModel model;
     private @Nullable String normalValue;
+    private @Nullable String endpoint;
 
     /** {@code label} names the handler in messages. */
     public Handler(String input, String label) {
@@ -26,6 +27,15 @@ public final class Handler {
 
     public String getLabel() {
         return label;
+    }
+
+    /** Returns the {@code endpoint} of the attempts that reach this handler, if the target reports one. */
+    public @Nullable String findEndpoint() {
+        return endpoint;
+    }
+
+    public void setEndpoint(String endpoint) {
+        this.endpoint = endpoint;
     }
 
     /** Only the client has one. */

@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Results;
+import org.ldfi.model.SpanKind;
 
 /** Predicts one invocation, by running the learned models under its stubs and faults. */
 public final class Simulation {
@@ -34,6 +36,8 @@ public final class Simulation {
         simulation.timeline.runToEnd();
         if (invocation.mode() == Invocation.Mode.WHOLE_RUN && execution.value.equals(Results.PASS)) {
             simulation.runFinalCheck(execution);
+        } else if (invocation.mode() == Invocation.Mode.WHOLE_RUN && execution.value.startsWith(Results.ENTRY_PREFIX)) {
+            simulation.checkMaxima(execution);
         }
         return execution;
     }
@@ -41,12 +45,32 @@ public final class Simulation {
     private void runFinalCheck(Execution client) {
         FinalCheck check = client.site.getHandler().getFinalCheck();
         while (check instanceof FinalCheck.Branch branch) {
-            boolean isTrue = evaluateTest(client, branch.name(), branch.test(), Long.MAX_VALUE);
-            client.finalTests.add(
-                    new Trace.CounterAccess(branch.name(), branch.test(), String.valueOf(isTrue), client.endMs));
-            check = isTrue ? branch.ifTrue() : branch.ifFalse();
+            check = runFinalTest(client, branch) ? branch.ifTrue() : branch.ifFalse();
         }
         client.checkResult = ((FinalCheck.Verdict) check).result();
+    }
+
+    /** After a failed entry, a mesh skips the minima of its final check, and an exceeded maximum extends the client's result. */
+    private void checkMaxima(Execution client) {
+        FinalCheck check = client.site.getHandler().getFinalCheck();
+        while (check instanceof FinalCheck.Branch branch) {
+            if (!branch.name().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX)) {
+                check = branch.ifTrue();
+            } else if (runFinalTest(client, branch)) {
+                client.checkResult = ExceededMaximum.appendCounter(
+                        client.value, branch.test().key());
+                return;
+            } else {
+                check = branch.ifFalse();
+            }
+        }
+    }
+
+    private boolean runFinalTest(Execution client, FinalCheck.Branch branch) {
+        boolean isTrue = evaluateTest(client, branch.name(), branch.test(), Long.MAX_VALUE);
+        client.finalTests.add(
+                new Trace.CounterAccess(branch.name(), branch.test(), String.valueOf(isTrue), client.endMs));
+        return isTrue;
     }
 
     private boolean evaluateTest(Execution execution, String name, Access.Operation test, long timeMs) {

@@ -25,17 +25,18 @@ public record Trace(
             String name,
             String instance,
             String input,
+            @Nullable String endpoint,
             String value,
             long startMs,
             long endMs,
             boolean isForwarded,
             @Nullable Trace callee) {
         public Attempt withName(String newName) {
-            return new Attempt(newName, instance, input, value, startMs, endMs, isForwarded, callee);
+            return new Attempt(newName, instance, input, endpoint, value, startMs, endMs, isForwarded, callee);
         }
 
         public Attempt withCallee(@Nullable Trace newCallee) {
-            return new Attempt(name, instance, input, value, startMs, endMs, isForwarded, newCallee);
+            return new Attempt(name, instance, input, endpoint, value, startMs, endMs, isForwarded, newCallee);
         }
 
         @Override
@@ -85,8 +86,8 @@ public record Trace(
     /** Returns this execution with one and the same input for all attempts. */
     public Trace withoutInputs() {
         return withAttempts(attempts.stream()
-                .map(each ->
-                        new Attempt(each.name, each.instance, "", each.value, each.startMs, each.endMs, false, null))
+                .map(each -> new Attempt(
+                        each.name, each.instance, "", null, each.value, each.startMs, each.endMs, false, null))
                 .toList());
     }
 

@@ -1,0 +1,35 @@
+# Finer finding ids, and what the old ones still cover
+
+An id that two defects share lets the acceptance of one hide the other. An id that one defect loses costs a red build. So wherever the
+evidence cannot tell, ldfi splits.
+
+## Where the endpoint comes from
+
+| option | outcome |
+| --- | --- |
+| The handler span's name | A derived trace does not have it. |
+| The name of the enclosing call | Right for real services, whose names come from the URL. Named steps of a mesh would split one defect by caller. It is the default. |
+| A prefix of `input` | It changes every evidence digest, and so every stored finding's replay. |
+| **An optional `endpoint` of the `rpc` span, outside the digest** | Chosen. playback.yaml keeps its nine findings and their sets. |
+
+## Former ids
+
+The old rule let an accepted former id cover every part of a split. With endpoints in the id, that would have kept the bug for every
+stored entry. "Exactly one finding has that former id" fails too, if one endpoint is repaired and another breaks. So the baseline must show
+that the finding is the old defect, and `comparison.json` carries that proof from night to night.
+
+A common fault set was the first guess for that proof. But the crash of an instance fails every endpoint that calls it, so a new call that
+comes first takes that set over. A set of attempt faults names its path, and does prove it. A finding with only crashes needs the same run, or the
+same path in the baseline's diagnosis.
+
+## One run with two defects
+
+If a mesh's entry fails and a counter exceeds its maximum, the first attempt gave the set the counter's cause. In example.yaml the finding
+of `cdn.get` then vanished, because the client's retry charges twice in its only set of two faults: an accepted double charge would have hidden new
+required calls. The cause now has both parts, and an acceptance must cover both. So example.yaml has five findings at k=3, two of them for `cdn.get`.
+
+## One id for both searches on plain evidence
+
+That id would have to depend on one trace alone, which shows no deadline and no rule of a join. The inferred search would lose distinctions,
+and different defects would share ids. So the tracer now finds the retry budget where the times show it, and the comparison matches the other
+cases by former id and fault set.
