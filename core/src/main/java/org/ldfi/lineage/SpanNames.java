@@ -39,9 +39,7 @@ public final class SpanNames {
     }
 
     public static String maskUrlIds(String rpcName) {
-        return ID_SEGMENT
-                .matcher(removeFields(rpcName))
-                .replaceAll("_");
+        return ID_SEGMENT.matcher(removeFields(rpcName)).replaceAll("_");
     }
 
     /** Returns the name by which a cause refers to the handler of the attempt {@code rpcName}. */

@@ -21,6 +21,8 @@ final class MeshCalls {
     private final Map<Condition.AttributeIn, Boolean> matchesByCondition = new HashMap<>();
     private final List<CallSite> calls = new ArrayList<>();
 
+    private record CallStep(String name, Action.Call call, boolean isOptional) {}
+
     private MeshCalls(List<Request> requests) {
         this.requests = requests;
     }
@@ -45,7 +47,26 @@ final class MeshCalls {
         return lister.calls;
     }
 
-    private void addCalls(Step step, String pathPrefix, String callerInstance, boolean isBelowOptional) {
+    private void addCalls(Step outerStep, String pathPrefix, String callerInstance, boolean isBelowOptional) {
+        // One recursion over steps and calls would take a stack as deep as the product of both depths.
+        List<CallStep> steps = new ArrayList<>();
+        collectSteps(outerStep, isBelowOptional, steps);
+        for (CallStep step : steps) {
+            Action.Call call = step.call();
+            CallSite site = new CallSite(
+                    pathPrefix + step.name() + "@1",
+                    callerInstance,
+                    call.service() + ".0",
+                    call.getTarget(),
+                    !step.isOptional());
+            calls.add(site);
+            stepsByEndpoint
+                    .getOrDefault(call.getTarget(), List.of())
+                    .forEach(inner -> addCalls(inner, site.path() + "/", site.instance(), step.isOptional()));
+        }
+    }
+
+    private void collectSteps(Step step, boolean isBelowOptional, List<CallStep> steps) {
         if (step.when() instanceof Condition.AttributeIn condition
                 && !matchesByCondition.computeIfAbsent(condition, this::matchesAnyRequest)) {
             return;
@@ -55,22 +76,13 @@ final class MeshCalls {
                         .allMatch(failure ->
                                 step.resultMap().getOrDefault(failure, failure).isSuccess());
         if (step.action() instanceof Action.Call call) {
-            CallSite site = new CallSite(
-                    pathPrefix + step.name() + "@1",
-                    callerInstance,
-                    call.service() + ".0",
-                    call.getTarget(),
-                    !isOptional);
-            calls.add(site);
-            stepsByEndpoint
-                    .getOrDefault(call.getTarget(), List.of())
-                    .forEach(inner -> addCalls(inner, site.path() + "/", site.instance(), isOptional));
+            steps.add(new CallStep(step.name(), call, isOptional));
         } else if (step.action() instanceof Action.Parallel parallel) {
-            parallel.branches().forEach(branch -> addCalls(branch, pathPrefix, callerInstance, isOptional));
+            parallel.branches().forEach(branch -> collectSteps(branch, isOptional, steps));
         }
         Step fallback = step.fallback();
         if (fallback != null) {
-            addCalls(fallback, pathPrefix, callerInstance, isOptional);
+            collectSteps(fallback, isOptional, steps);
         }
     }
 

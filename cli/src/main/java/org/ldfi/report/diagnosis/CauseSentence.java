@@ -10,6 +10,7 @@ import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Invocation;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
 import org.ldfi.model.WordLists;
@@ -50,7 +51,7 @@ public final class CauseSentence {
         for (Fault fault : faults.faults()) {
             String subject = fault.subject();
             String path = CallSite.getAttemptPath(fault);
-            String attempt = path.substring(path.lastIndexOf('/') + 1);
+            String attempt = Invocation.getAttemptName(path);
             switch (fault.kind()) {
                 case CRASH -> downNames.add(subject);
                 case OUTAGE -> downNames.add("all of " + subject);

@@ -5,6 +5,7 @@ import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.Invocation;
 import org.ldfi.report.store.OptionalKey;
 
 /**
@@ -35,7 +36,7 @@ public record CallSite(
 
     /** Returns the last segment of the path, without its attempt number. */
     public String toCallName() {
-        return SpanNames.getCallName(path.substring(path.lastIndexOf('/') + 1));
+        return SpanNames.getCallName(Invocation.getAttemptName(path));
     }
 
     public String toService() {

@@ -105,7 +105,10 @@ final class Knowledge {
             parent.addChild(callName, child);
             invalidateDigests();
             if (sites.size() > MAX_SITE_COUNT
-                    || callPath.chars().filter(each -> each == '/').count() > TraceReader.MAX_DEPTH) {
+                    || Invocation.splitPath(Objects.requireNonNull(child.getCallee())
+                                            .path())
+                                    .size()
+                            > TraceReader.MAX_DEPTH) {
                 throw new ModelException("its calls nest deeper than " + TraceReader.MAX_DEPTH + ", or have over "
                         + MAX_SITE_COUNT + " paths");
             }

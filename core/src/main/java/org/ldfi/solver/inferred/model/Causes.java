@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Cause;
 import org.ldfi.model.ExceededMaximum;
+import org.ldfi.model.Invocation;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
@@ -81,10 +82,10 @@ public final class Causes {
     }
 
     private Cause createCause(String subject, String mechanism) {
-        String callPath = execution.site.getCallPath();
+        Invocation.Callee callee = execution.site.getCallee();
         Handler handler = execution.site.getHandler();
         String endpoint = SpanNames.getEndpointName(
-                callPath.substring(callPath.lastIndexOf('/') + 1),
+                callee == null ? "" : Invocation.getAttemptName(callee.path()),
                 SpanKind.Rpc.ofPlain("", handler.getInput()).withEndpoint(handler.findEndpoint()));
         return new Cause(Outcome.VIOLATION, getService(), subject, mechanism).refineEndpoint(endpoint);
     }
