@@ -62,7 +62,7 @@ final class ReplayCommand extends Subcommand {
             return reportComparison(
                     finding,
                     judgement,
-                    finding.cause().comesFromEarlierRelease()
+                    finding.cause().hasEarlierFormat()
                             && (isPinnedMesh || (trace.isTargetFailure() && Diagnoses.isRunOf(finding, trace))));
         }
     }

@@ -43,7 +43,7 @@ public record Cause(
     }
 
     /** Returns whether a release before 0.4.0 stored this cause, so that its id may stand for several of today's. */
-    public boolean comesFromEarlierRelease() {
+    public boolean hasEarlierFormat() {
         return endpoint == null;
     }
 

@@ -259,7 +259,7 @@ public final class CampaignComparer {
         // A single run lacks the model from which the inferred search took its cause.
         return FormerIds.hasFormerId(earlier, finding)
                         && earlier.reason().equals(finding.reason())
-                        && !earlier.cause().comesFromEarlierRelease()
+                        && !earlier.cause().hasEarlierFormat()
                 ? Optional.of(createFinding(rerun, earlier.cause()))
                 : Optional.of(finding).filter(successor -> formerIdMatcher.isRenamedRerun(earlier, successor));
     }

@@ -33,7 +33,7 @@ final class FormerIds {
         this.baseline = baseline;
         boolean isOfEarlierRelease = baseline != null
                 && baseline.readResult().findings().stream()
-                        .anyMatch(finding -> finding.cause().comesFromEarlierRelease());
+                        .anyMatch(finding -> finding.cause().hasEarlierFormat());
         diagnoses = baseline != null && isOfEarlierRelease
                 ? DiagnosisFile.read(baseline)
                 : new DiagnosisFile(Map.of(), List.of());
@@ -68,7 +68,7 @@ final class FormerIds {
     }
 
     private static boolean isSuccessor(FindingRecord earlier, FindingRecord finding) {
-        return earlier.cause().comesFromEarlierRelease() && hasFormerId(finding, earlier);
+        return earlier.cause().hasEarlierFormat() && hasFormerId(finding, earlier);
     }
 
     /** Returns whether {@code exact} has the id of {@code coarse} as a former id, and the same kind of effect. */
@@ -139,7 +139,7 @@ final class FormerIds {
         diagnoses.findDiagnosis(earlier).stream()
                 .flatMap(diagnosis -> diagnosis.listOriginPath().stream())
                 .forEach(label -> names.addAll(List.of(SpanNames.getCallName(label), SpanNames.maskUrlIds(label))));
-        return !earlier.cause().comesFromEarlierRelease()
+        return !earlier.cause().hasEarlierFormat()
                 || (names.contains(finding.cause().endpoint())
                         && names.contains(finding.cause().subject()));
     }
