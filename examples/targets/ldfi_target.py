@@ -101,7 +101,7 @@ def list_imported_paths(source: Path) -> Iterator[Path]:
     for name in {name.partition(".")[0] for name in names} - sys.stdlib_module_names:
         spec = getattr(sys.modules[name], "__spec__", None) if name in sys.modules else importlib.util.find_spec(name)
         if spec:
-            yield from map(Path, filter(None, [spec.origin, *(spec.submodule_search_locations or ())]))
+            yield from (Path(path) for path in (spec.origin, *(spec.submodule_search_locations or ())) if path)
 
 
 def digest_sources() -> str:

@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.jar.Attributes;
@@ -42,7 +42,7 @@ final class CodeFiles {
     private static final int MAX_DEPTH = 16;
     private static final int MAX_ENTRY_COUNT = 100_000;
 
-    private final SortedSet<Path> paths = new TreeSet<>();
+    private final NavigableSet<Path> paths = new TreeSet<>();
     private final Set<String> visitedDirectories = new HashSet<>();
 
     private int entryCount;
@@ -78,7 +78,7 @@ final class CodeFiles {
     }
 
     /** Returns the code in the directories of {@code roots}, and the code that their files may load. */
-    static SortedSet<Path> findCode(List<Path> roots) {
+    static NavigableSet<Path> findCode(List<Path> roots) {
         CodeFiles files = new CodeFiles();
         roots.forEach(files::addRoot);
         if (files.entryCount > MAX_ENTRY_COUNT) {
