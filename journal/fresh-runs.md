@@ -1,5 +1,7 @@
 # Judging runs on real services as if they had just started
 
+This describes 0.2.0 and 0.3.0. [evidence-for-a-pass.md](evidence-for-a-pass.md) replaces its behaviours and its provisional answers.
+
 ## The problem
 
 Release 0.1.0 ran every experiment on one long-lived copy of the system. Of 18 small systems from public bug reports it printed "no bug"

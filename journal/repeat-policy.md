@@ -1,5 +1,7 @@
 # One classifier and one repeat policy for real runs
 
+[evidence-for-a-pass.md](evidence-for-a-pass.md) has since changed when repeats run, and what excuses a failure on used processes.
+
 ## The problem
 
 In 0.2.0, ten policies decided whether to repeat a run, with the counts 4, 6, 8, 12, 16 and 30. Several could drop a failure that they had seen:

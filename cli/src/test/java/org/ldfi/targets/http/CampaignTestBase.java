@@ -51,6 +51,13 @@ abstract class CampaignTestBase {
                 .formatted(name, directory, LONG_TIMEOUT, PROGRAM, arguments, replicaCount);
     }
 
+    /** As {@link #formatService}, for one instance with a role of {@code verdicts.py}. */
+    String formatVerdictService(String name, String arguments) {
+        return formatService(name, arguments, 1)
+                .replace("systems.py", "verdicts.py")
+                .replace(" -S ", " -SB ");
+    }
+
     CampaignResult readResult(String outputName) {
         return CampaignDirectory.open(directory.resolve(outputName)).readResult();
     }

@@ -13,14 +13,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
+import org.ldfi.model.RunNotes;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.http.FakeServices.Call;
 
 /** Which runs count, which are repeated, and when an answer is withheld or invalidated. */
 class HttpRepeatsIT extends HttpTargetTestBase {
@@ -137,9 +140,7 @@ class HttpRepeatsIT extends HttpTargetTestBase {
     void aPassIsGivenOnlyWithItsLateCallAlsoIfTheCallerPollsForInvalidations() throws Exception {
         services.addService("entry", "", call -> {
             if (services.forwardCall(call, "a/x") != 200) {
-                FutureTask<Integer> lateCall = new FutureTask<>(() -> services.forwardCall(call, "a/late"));
-                CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, services.executor)
-                        .execute(lateCall);
+                scheduleCall(call, "a/late");
             }
             return 200;
         });
@@ -149,6 +150,53 @@ class HttpRepeatsIT extends HttpTargetTestBase {
 
         assertThat(listAttempts(runExperiment(factory, "error:a.post.x@1")))
                 .containsExactly("a.post.late@1=200", "a.post.x@1=503");
+    }
+
+    @Test
+    void aLateCallCountsAlthoughItsCallerLeftADroppedCallOpen() throws Exception {
+        AtomicBoolean hasLateCall = new AtomicBoolean();
+        services.addService("entry", "", call -> {
+            try {
+                return services.executor
+                        .submit(() -> services.forwardCall(call, "a/x"))
+                        .get(1, TimeUnit.SECONDS);
+            } catch (TimeoutException e) {
+                if (hasLateCall.get()) {
+                    scheduleCall(call, "a/late");
+                }
+                return 200;
+            }
+        });
+        services.addService("a", "", call -> 200);
+        TargetFactory factory = services.createFactory("path: /, timeout_ms: 3000", "late_window_ms: 3000\nrepeats: 1");
+        runExperiment(factory, "drop-request:a.post.x@1");
+        hasLateCall.set(true);
+
+        assertThat(listAttempts(runExperiment(factory, "drop-response:a.post.x@1")))
+                .contains("a.post.late@1=200");
+    }
+
+    @Test
+    void aCallAfterTheWindowOfItsRunIsACoverageGap() throws Exception {
+        AtomicReference<Call> firstCall = new AtomicReference<>();
+        services.addService("entry", "", call -> {
+            firstCall.compareAndSet(null, call);
+            if (services.forwardCall(call, "a/x") != 200) {
+                services.forwardCall(firstCall.get(), "a/x");
+            }
+            return 200;
+        });
+        services.addService("a", "", call -> 200);
+        TargetFactory factory = services.createFactory("path: /", "late_window_ms: 300\nrepeats: 1");
+        runExperiment(factory);
+
+        assertThat(runExperiment(factory, "error:a.post.x@1").notes().remarks())
+                .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX + "the call a.post.x came after"));
+    }
+
+    private void scheduleCall(Call parent, String target) {
+        CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS, services.executor)
+                .execute(new FutureTask<>(() -> services.forwardCall(parent, target)));
     }
 
     @Test

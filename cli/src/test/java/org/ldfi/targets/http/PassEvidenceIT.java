@@ -1,6 +1,7 @@
 package org.ldfi.targets.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -43,6 +44,7 @@ class PassEvidenceIT extends CampaignTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            lasting_deadlock               | VIOLATION        | a later request without faults fails: the response has status 500
             lasting_exception              | VIOLATION        | a later request without faults fails: the connection closed
             failing_next_request           | VIOLATION        | a later request without faults fails: the response has status 500
             late_outage                    | VIOLATION        | a later request without faults fails: the response has status 500
@@ -87,6 +89,22 @@ class PassEvidenceIT extends CampaignTestBase {
         assertFailure(judgeFaults(text.replace("${run_id}", ""), ERROR), Outcome.VIOLATION, "violated");
     }
 
+    /** The check fails once, in the third check of one run. Only the window of a run without faults repeats it so early. */
+    @Test
+    void oneTransientCheckFailureWithoutFaultsExcusesNoLaterOne() throws Exception {
+        String prefix =
+                "echo $LDFI_RUN_ID >> %s; test $(grep -c $LDFI_RUN_ID %1$s) = 3 && mkdir %1$s.failed && exit 1; "
+                        .formatted(directory.resolve("checks"));
+        String text = formatFile(
+                "late_violation --slow",
+                ONE_RUN + KEYED_CHECK.replace("echo violated", prefix + "echo violated") + "reset: 'true'");
+        try (TargetFactory factory = createFactory(text.replace("late_window_ms: 2000", "late_window_ms: 4000"))) {
+            judgePlan(factory, "b");
+
+            assertFailure(judgePlan(factory, "b", ERROR), Outcome.VIOLATION, "violated");
+        }
+    }
+
     @Test
     void aLateCheckWithAnotherExitCodeIsMissingEvidence() throws Exception {
         String text = formatFile("late_violation", ONE_RUN + KEYED_CHECK.replace("_ID'", "_ID || exit 22'"));
@@ -97,12 +115,43 @@ class PassEvidenceIT extends CampaignTestBase {
     @ParameterizedTest
     @CsvSource({"exit_on_reconnect, exited with code 1", "dropped_buffer, violated"})
     void aCrashIsWatchedWhileItLastsAndAfterItsEnd(String role, String expectedReason) throws Exception {
-        String text = formatFile(role, ONE_RUN + KEYED_CHECK)
-                .replace(
-                        formatService("store", "leaf", 1),
-                        "  store: {start: 'exec redis-server --bind 127.0.0.1 --port $PORT --save \"\"', protocol: tcp}\n");
+        assertFailure(
+                judgeFaults(formatRedisFile(role, ONE_RUN + KEYED_CHECK), "crash:store.0"),
+                Outcome.VIOLATION,
+                expectedReason);
+    }
 
-        assertFailure(judgeFaults(text, "crash:store.0"), Outcome.VIOLATION, expectedReason);
+    @Test
+    void withoutACheckALateCommandMeetsTheCrash() throws Exception {
+        try (TargetFactory factory = createFactory(formatRedisFile("late_command", ONE_RUN))) {
+            assertThat(HttpTargetTestBase.listAttempts(factory.openTarget().run(createExperiment("b"))))
+                    .containsExactly("store.0.tcp.incr@1=ok");
+
+            assertFailure(judgePlan(factory, "b", "crash:store.0"), Outcome.VIOLATION, "exited with code 1");
+        }
+    }
+
+    @Test
+    void withoutARunIdTheLateWorkOfAPairIsChecked() throws Exception {
+        Path file = writeServices(formatService("front", "fan_out", 1) + formatService("left", "late_refund", 1)
+                + formatService("right", "late_refund", 1) + formatService("store", "leaf", 1)
+                + ONE_RUN + "expect: {command: 'test $(cat $LDFI_SCRATCH_DIRECTORY/* 2>/dev/null | wc -l) -le 1'}");
+        String[] faults = {"error:left.get.part.id=1@1/store.get.item@1", "error:right.get.part.id=1@1/store.get.item@1"
+        };
+        try (TargetFactory factory = createFactory(Files.readString(file).replace("${run_id}", "1"))) {
+            for (String fault : faults) {
+                assertThat(judgePlan(factory, "b", fault).outcome()).isEqualTo(Outcome.PASS);
+            }
+
+            assertFailure(judgePlan(factory, "b", faults), Outcome.VIOLATION, "the check command failed");
+        }
+    }
+
+    @Test
+    void aServiceThatAnswersAlikeIsRestartedToo() throws Exception {
+        String text = formatFile("changed_header", ONE_RUN).replace("late_window_ms: 2000", "late_window_ms: 0");
+
+        assertFailure(judgeFaults(text, ERROR), Outcome.VIOLATION, "status 500");
     }
 
     @ParameterizedTest
@@ -137,7 +186,7 @@ class PassEvidenceIT extends CampaignTestBase {
 
     @Test
     void aPartialRestartAlsoClearsAScratchFileThatIsNamedLikeALog() throws Exception {
-        String backup = formatService("backup", "leaf", 1);
+        String backup = formatVerdictService("backup", "backup");
         String text = formatFile("log_file_cache", ONE_RUN)
                 .replace(backup, backup.replace("replicas:", "stateless: true, replicas:"));
 
@@ -195,17 +244,10 @@ class PassEvidenceIT extends CampaignTestBase {
 
     @Test
     void servicesThatAKilledWorkerLeftRunningAreStoppedAndRestarted() throws Exception {
-        String front = formatService("front", "cold_plan", 1)
-                .replace("systems.py", "verdicts.py")
-                .replace(" -S ", " -SB ");
-        String start = front.substring(front.indexOf('\'') + 1, front.lastIndexOf('\''));
         try (PortReservations ports = new PortReservations()) {
             int port = ports.reservePort().getPort();
             Process leftover = new ProcessBuilder(
-                            "sh",
-                            "-c",
-                            "export PORT=" + port + " LDFI_INSTANCE=front.0 LDFI_SCRATCH_DIRECTORY=" + directory + "; "
-                                    + start)
+                            "sh", "-c", "export LDFI_SCRATCH_DIRECTORY=" + directory + "; " + formatSystemStart(port))
                     .start();
             try {
                 Awaitility.await()
@@ -213,18 +255,51 @@ class PassEvidenceIT extends CampaignTestBase {
                         .ignoreExceptions()
                         .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
                 Path pidFile = Files.writeString(directory.resolve("pid"), Long.toString(leftover.pid()));
-                String text = formatFile(
-                                "cold_plan",
-                                ONE_RUN
-                                        + "start: 'export PORT=%d LDFI_INSTANCE=front.0; %s'\nstop: 'test ! -e %3$s || { kill $(cat %3$s); rm %3$s; }'"
-                                                .formatted(port, start, pidFile))
-                        .replace(front, "  front: {instances: [{upstream: " + port + "}]}\n");
+                String text = formatFileWithSystemStart(
+                        port, "test ! -e %s || { kill $(cat %1$s); rm %1$s; }".formatted(pidFile));
 
                 assertFailure(judgeFaults(text, ERROR), Outcome.VIOLATION, "status 500");
             } finally {
                 leftover.destroyForcibly();
             }
         }
+    }
+
+    @Test
+    void theServicesOfAnotherCampaignAreNeitherStoppedNorTakenForExternal() throws Exception {
+        Path stopFile = directory.resolve("stopped");
+        try (PortReservations ports = new PortReservations()) {
+            String text = formatFileWithSystemStart(ports.reservePort().getPort(), "touch " + stopFile);
+            try (TargetFactory first = createFactory(text)) {
+                judgePlan(first, "b");
+                Files.deleteIfExists(stopFile);
+
+                assertThatThrownBy(() -> judgeFaults(text, ERROR))
+                        .hasMessageContaining("another campaign on this machine is running front.0");
+                assertThat(stopFile).doesNotExist();
+            }
+        }
+    }
+
+    private String formatSystemStart(int port) {
+        String front = formatVerdictService("front", "cold_plan");
+        return "export PORT=" + port + " LDFI_INSTANCE=front.0; "
+                + front.substring(front.indexOf('\'') + 1, front.lastIndexOf('\''));
+    }
+
+    /** Returns a services file in which the system's own {@code start} runs the entry service on {@code port}. */
+    private String formatFileWithSystemStart(int port, String stop) throws IOException {
+        return formatFile("cold_plan", ONE_RUN + "start: '" + formatSystemStart(port) + "'\nstop: '" + stop + "'")
+                .replace(
+                        formatVerdictService("front", "cold_plan"),
+                        "  front: {instances: [{upstream: " + port + "}]}\n");
+    }
+
+    private String formatRedisFile(String role, String settings) throws IOException {
+        return formatFile(role, settings)
+                .replace(
+                        formatService("store", "leaf", 1),
+                        "  store: {start: 'exec redis-server --bind 127.0.0.1 --port $PORT --save \"\"', protocol: tcp}\n");
     }
 
     private static void assertFailure(Judgement judgement, Outcome expectedOutcome, String expectedReason) {
@@ -234,10 +309,8 @@ class PassEvidenceIT extends CampaignTestBase {
 
     /** Returns a services file with one copy, whose entry service has {@code role}. */
     private String formatFile(String role, String settings) throws IOException {
-        Path file = writeServices(formatService("front", role, 1)
-                        .replace("systems.py", "verdicts.py")
-                        .replace(" -S ", " -SB ")
-                + formatService("store", "leaf", 1) + formatService("backup", "leaf", 1) + "copies: 1\n" + settings);
+        Path file = writeServices(formatVerdictService("front", role) + formatService("store", "leaf", 1)
+                + formatVerdictService("backup", "backup") + "copies: 1\n" + settings);
         return Files.readString(file).replace("${run_id}", "${run_id}_${request.plan}");
     }
 

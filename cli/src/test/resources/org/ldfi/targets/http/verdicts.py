@@ -1,5 +1,6 @@
-"""Entry services that show their outcome only after the response, or only on a new process. Usage: as systems.py."""
+"""Services that show their outcome only after the response, or only on a new process. Usage: as systems.py."""
 import os
+import signal
 import socket
 import sys
 import threading
@@ -10,7 +11,7 @@ from pathlib import Path
 from systems import STORE_URLS, Request, call, counter, increment_key, server, state
 
 SCRATCH_DIRECTORY = Path(os.environ["LDFI_SCRATCH_DIRECTORY"])
-LATE_SECONDS = 0.7
+LATE_SECONDS = 2 if "--slow" in sys.argv else 0.7
 
 
 def call_store(request: Request) -> bool:
@@ -168,6 +169,57 @@ def serve_rare_pair(request: Request) -> int:
     with Path(os.environ["COUNT_FILE"]).open("a") as file:
         file.write("x")
         return 500 if file.tell() % 10 == 0 else 200
+
+
+def serve_backup(request: Request) -> int:
+    """Is slow for the id `slow`. Without a B3 header, it needs an earlier request that had one."""
+    time.sleep(0.5 if request.query == "slow" else 0)
+    state["is_warm"] = "x-b3-traceid" in request.context or state.get("is_warm", False)
+    return 200 if state["is_warm"] else 500
+
+
+def serve_lasting_deadlock(request: Request) -> int:
+    if state.get("is_broken"):
+        call(os.environ["BACKUP_URL"] + "/item?id=slow", request.context, 0.1)
+        return 500
+    state["is_broken"] = not call_store(request)
+    return 200
+
+
+def serve_changed_header(request: Request) -> int:
+    context = request.context if call_store(request) else {"traceparent": request.context["traceparent"]}
+    return call(os.environ["BACKUP_URL"] + "/item", context)
+
+
+def serve_late_command(request: Request) -> int:
+    def write_or_exit() -> None:
+        if not increment_key("visits"):
+            os._exit(1)
+
+    threading.Timer(LATE_SECONDS, write_or_exit).start()
+    return 200
+
+
+def pause_ldfi(seconds: float) -> None:
+    os.kill(int(os.environ["LDFI_PID"]), signal.SIGSTOP)
+    threading.Timer(seconds, os.kill, [int(os.environ["LDFI_PID"]), signal.SIGCONT]).start()
+
+
+def serve_pause_in_request(request: Request) -> int:
+    if not call_store(request) and next(counter) == 0:
+        pause_ldfi(6)
+        time.sleep(6.2)
+    return 200
+
+
+def serve_pause_in_window(request: Request) -> int:
+    def call_during_pause() -> None:
+        pause_ldfi(3)
+        call_backup(request.context)
+
+    if not call_store(request):
+        threading.Timer(LATE_SECONDS, call_during_pause).start()
+    return 200
 
 
 def send_heartbeats() -> None:

@@ -171,6 +171,7 @@ final class LateWorkWatch {
         RunClassifier classifier = new RunClassifier(Set.of());
         List<Sample> failures = new ArrayList<>();
         int requiredPassCount = 1;
+        boolean hasFailed = false;
         for (int voidCount = 0; voidCount < MAX_VOID_COUNT; ) {
             WatchResult result = queue.performWatch(watch, placement);
             LOGGER.debug(
@@ -198,6 +199,13 @@ final class LateWorkWatch {
             } else if (result instanceof WatchResult.Failed failed) {
                 placement = new Placement(1, true, true);
                 Sample sample = classifier.classifyRun(watch.phase(), failed.run(), true);
+                if (sample.isCounted() && watch.getFaults().size() == 0 && !hasFailed) {
+                    // What happens without faults excuses all other runs, so it must happen twice.
+                    bed.failures.addFailure(
+                            experiment, Objects.requireNonNull(failed.run().failure()), "no fault was injected");
+                    hasFailed = true;
+                    continue;
+                }
                 if (sample.isCounted() && failed.isLate() && failsWithoutFaults(watch, failed)) {
                     voidCount++;
                     continue;

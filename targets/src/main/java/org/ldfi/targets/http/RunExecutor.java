@@ -279,8 +279,13 @@ final class RunExecutor {
         Duration settleTime = failure == null || file.expectation().command() != null
                 ? settleTimes.getSettleTime(experiment)
                 : file.timing().settleTime();
-        boolean isSettled = awaitWork(
-                run, settleTime, timeout.minusNanos(durationNanos).plus(settleTime.multipliedBy(4)), failure == null);
+        Duration workTimeout = timeout.minusNanos(durationNanos).plus(settleTime.multipliedBy(4));
+        boolean isSettled = awaitWork(run, settleTime, workTimeout, failure == null);
+        if (clock.getPausedNanos() > pausedNanos) {
+            // The settle time may have passed in the pause, while a call waited in a proxy's socket.
+            Thread.sleep(settleTime.toMillis());
+            isSettled = awaitWork(run, settleTime, workTimeout, failure == null);
+        }
         if (failure == null && mode != RunMode.EXPLORATORY && mode != RunMode.HELD) {
             settleTimes.addRun(run.getId(), new SettleTimes.EndedRun(experiment, settleTime, isSettled, pausedNanos));
         }

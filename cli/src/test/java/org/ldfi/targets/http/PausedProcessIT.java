@@ -1,0 +1,36 @@
+package org.ldfi.targets.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.Shell;
+
+/** The entry service pauses the process of {@code ldfi inject} with SIGSTOP at a chosen point. That must not change the answer. */
+@Execution(ExecutionMode.CONCURRENT)
+class PausedProcessIT extends CampaignTestBase {
+
+    @Test
+    void aPauseThatOutlastsTheWindowDoesNotHideALateCall() throws Exception {
+        assertThat(injectError("pause_in_window").out()).contains("backup.get.item@1");
+    }
+
+    @Test
+    void aPauseThatOutlastsTheTimeoutOfARequestIsNoFailure() throws Exception {
+        assertThat(injectError("pause_in_request").err()).contains("Outcome: pass");
+    }
+
+    private CommandResult injectError(String role) throws Exception {
+        Path file = writeServices(formatVerdictService("front", role) + formatService("store", "leaf", 1)
+                + formatService("backup", "leaf", 1) + "stateless: true\nrepeats: 1\ncopies: 1");
+        Files.writeString(file, Files.readString(file).replace("${run_id}'", "${run_id}', timeout_ms: 5000"));
+        return Shell.createInCheckout(directory)
+                .runCommand("export LDFI_PID=$$; exec ldfi inject --fault error:store.get.item@1 --services " + file)
+                .assertExitCode(ExitCode.OK);
+    }
+}
