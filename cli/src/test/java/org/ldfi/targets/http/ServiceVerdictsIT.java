@@ -40,9 +40,9 @@ class ServiceVerdictsIT extends CampaignTestBase {
                         "out",
                         formatService("front", "batch", 1) + formatService("store", "leaf", 1),
                         "--fault-kinds=crash")
-                .assertExitCode(ExitCode.INCOMPLETE);
-        assertThat(readResult("out").notices())
-                .anyMatch(notice -> notice.startsWith("flaky") && notice.contains("crash:store.0"));
+                .assertExitCode(ExitCode.FINDINGS);
+        assertThat(runLdfi("fault-sets", directory.resolve("out")).out().lines())
+                .containsExactly("crash:store.0");
     }
 
     @Test

@@ -1,8 +1,10 @@
 package org.ldfi.targets.http;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
  * @param isRandom whether equal runs were followed by different ones
  * @param hasRandomRouting whether that also holds without the runs that had other calls than most, such as a stray retry
  * @param hasOneShape whether all runs are alike, apart from the replicas that they used
+ * @param rareRunIndexes the runs that were the first to make some call and that no predecessor announces, as with the flush of a batch
  */
 record Baseline(
         List<Observation> runs,
@@ -30,7 +33,8 @@ record Baseline(
         Set<String> rotatingServices,
         boolean isRandom,
         boolean hasRandomRouting,
-        boolean hasOneShape) {
+        boolean hasOneShape,
+        List<Integer> rareRunIndexes) {
     static Baseline of(List<Observation> runs) {
         Map<SortedMap<String, String>, SortedMap<String, String>> successors = new HashMap<>();
         Map<SortedMap<String, String>, Observation> predecessors = new LinkedHashMap<>();
@@ -67,7 +71,22 @@ record Baseline(
                 rotatingServices,
                 isRandom,
                 isRandom && !hasFixedRotation(runs),
-                runs.stream().map(run -> run.getShape(false)).distinct().count() == 1);
+                runs.stream().map(run -> run.getShape(false)).distinct().count() == 1,
+                isRandom ? listRareRunIndexes(runs) : List.of());
+    }
+
+    private static List<Integer> listRareRunIndexes(List<Observation> runs) {
+        Set<String> callNames = new HashSet<>();
+        List<Integer> indexes = new ArrayList<>();
+        for (int index = 0; index < runs.size(); index++) {
+            Observation run = runs.get(index);
+            if (run.slowPath() == null
+                    && callNames.addAll(run.streamCalls().map(Call::callName).toList())
+                    && index > 1) {
+                indexes.add(index);
+            }
+        }
+        return indexes;
     }
 
     private static boolean hasFixedRotation(List<Observation> runs) {

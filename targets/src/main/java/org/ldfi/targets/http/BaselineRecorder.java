@@ -36,6 +36,8 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
     private static final int REPLICATED_RUN_COUNT = 16;
 
     private static final int MAX_RUN_COUNT = 64;
+    /** More requests than the repeats of one fault set send between two restarts, so that each call of those comes again. */
+    private static final int RARE_CALL_RUN_COUNT = 128;
 
     /**
      * Returns the baseline for the seed and request of {@code experiment}.
@@ -179,8 +181,12 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         List<Observation> runs = new ArrayList<>();
         Set<String> strayPaths = new HashSet<>();
         boolean isUniform = true;
-        while (runs.size() < countRequiredRuns(runs, isUniform)) {
+        while (runs.size() < (bed.hasRareCall ? RARE_CALL_RUN_COUNT : countRequiredRuns(runs, isUniform))) {
             Observation run = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
+            if (run.failure() != null && runs.size() >= countRequiredRuns(runs, isUniform)) {
+                bed.failures.addFailure(experiment, run.failure(), "only after " + runs.size() + " earlier requests");
+                break;
+            }
             // The order of equal runs says nothing, so one with a new stray timeout is replaced, unless it must be the
             // first.
             if (run.failure() == null

@@ -17,7 +17,7 @@ import org.ldfi.targets.http.ServicesFile.Service;
 
 /**
  * Brings one leased copy into the state that a run of a trial starts from, and sends the requests that follow the run. Phase 0 is
- * the first request after a start, and phase n follows the n-th of the baseline's predecessors.
+ * the first request after a start, and phase n follows the n-th of the baseline's predecessors. Each further phase is one of its rare runs.
  */
 final class CopyDriver {
     /** How long requests may fail after a fault that closed connections. Common clients reconnect within 2 s. */
@@ -80,6 +80,16 @@ final class CopyDriver {
     }
 
     int countPhases() {
+        return countUsualPhases()
+                + (hasRestartableState() ? baseline.rareRunIndexes().size() : 0);
+    }
+
+    /** Returns whether only a fixed number of requests after a restart leads to {@code phase}. */
+    boolean isRarePhase(int phase) {
+        return phase > baseline.predecessors().size();
+    }
+
+    private int countUsualPhases() {
         return baseline.isUniform(true) && bed.file.isStateless()
                 ? 1
                 : 1 + baseline.predecessors().size();
@@ -89,6 +99,11 @@ final class CopyDriver {
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         requestCount++;
         latestRun = bed.executeRun(trial, lease, faults, mode);
+        if (faults.size() == 0) {
+            trial.checkCurrent();
+            bed.recordUnusualRun(
+                    trial, latestRun, baseline, lease.copy().getRegistry().hasServedFaults());
+        }
         return latestRun;
     }
 
@@ -118,6 +133,13 @@ final class CopyDriver {
     /** Restarts the instances as {@link #restartInstances} does, and brings the system into the state of {@code phase}. */
     void restartInPhase(int phase, boolean isWholeSystem)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (isRarePhase(phase)) {
+            restartInstances(true);
+            while (requestCount < baseline.rareRunIndexes().get(phase - countUsualPhases())) {
+                executeRun(FaultSet.EMPTY, RunMode.PROBING);
+            }
+            return;
+        }
         // What cannot be restarted is at least checked, also before a first request.
         if (phase > 0
                 || bed.file.services().stream()
@@ -176,7 +198,6 @@ final class CopyDriver {
             if (matches) {
                 return null;
             }
-            bed.recordUnusualRun(run, baseline);
             Failure failure = run.failure();
             if (failure != null) {
                 bed.hasBrokenRequest = true;

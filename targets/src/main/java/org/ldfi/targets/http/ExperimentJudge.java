@@ -188,6 +188,10 @@ final class ExperimentJudge {
         Decision decision = runs.decision();
         for (Fault fault : runs.unfiredFaults()) {
             if (!isUnreachable(trial, fault)) {
+                // A replay, or another worker, has not yet seen the rare call that the fault aims at.
+                if (fault.getLocation().contains("@")) {
+                    bed.extendBaselines(trial, fault.getLocation());
+                }
                 if (bed.isResumed.getAndSet(false)) {
                     bed.invalidations.invalidateAnswers(fault + " was reached before the interruption, and is not now");
                 }

@@ -149,6 +149,7 @@ final class PhaseRunner {
                 .toList();
         if (!driver.hasRestartableState()
                 || restartedPhases.contains(phase)
+                || driver.isRarePhase(phase)
                 || expectedRuns.isEmpty()
                 || earlierRun == null
                 || earlierRun.failure() != null

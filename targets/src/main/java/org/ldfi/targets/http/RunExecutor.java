@@ -410,7 +410,9 @@ final class RunExecutor {
                 0,
                 transcript.durationNanos(),
                 transcript.durationNanos(),
-                "",
+                file.steps().stream()
+                        .map(step -> file.getService(step.service()).formatInstanceName(0))
+                        .collect(Collectors.joining(" ")),
                 bodies,
                 0,
                 transcript.record().getCalls().stream().map(Call::of).toList());

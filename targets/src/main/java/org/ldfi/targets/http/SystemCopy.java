@@ -56,6 +56,7 @@ final class SystemCopy implements AutoCloseable {
         try {
             this.deployment = Deployment.create(file, ports);
             this.processes = new SystemProcesses(file, deployment, client);
+            registry.setCallerLookup(processes::isCaller);
         } catch (IOException | RuntimeException e) {
             proxies.close();
             ports.close();

@@ -275,6 +275,16 @@ final class SystemProcesses implements AutoCloseable {
                 .sum();
     }
 
+    /** Implements {@code CallerLookup} for the instances that have a {@code start} command of their own. */
+    @Nullable
+    Boolean isCaller(String instance, int serverPort, int callerPort, int proxyPort) {
+        LoggedProcess process = processesByLabel.get(instance);
+        return process == null
+                ? null
+                : OutsideResources.isConnectionOwner(
+                        process.streamHandles().toList(), serverPort, callerPort, proxyPort);
+    }
+
     /** Describes the servers and files outside this copy that its processes hold open. */
     Set<String> findOutsideResources() throws IOException {
         return OutsideResources.findResources(

@@ -61,6 +61,9 @@ final class TestBed implements AutoCloseable {
     /** Whether the current search holds faults that an earlier process has named. */
     final AtomicBoolean isResumed = new AtomicBoolean();
 
+    /** Whether baselines must be long, because some call comes only after many requests. */
+    volatile boolean hasRareCall;
+
     private final Set<String> occasionalInstances = ConcurrentHashMap.newKeySet();
     private Knowledge knowledge = new Knowledge(0);
 
@@ -156,24 +159,40 @@ final class TestBed implements AutoCloseable {
     }
 
     /** Records the calls of a passing run without faults that no run of its {@code baseline} made. */
-    void recordUnusualRun(Observation run, Baseline baseline) {
+    void recordUnusualRun(Trial trial, Observation run, Baseline baseline, boolean followsFaults)
+            throws TargetException {
         if (run.failure() == null && run.slowPath() == null) {
             Set<String> knownNames = baseline.runs().stream()
                     .flatMap(Observation::streamCalls)
                     .map(Call::callName)
                     .collect(Collectors.toSet());
-            run.streamCalls()
+            for (Call call : run.streamCalls()
                     .filter(call -> !knownNames.contains(call.callName()))
-                    .forEach(call -> {
-                        if (occasionalInstances.add(call.instance())
-                                && !baseline.calledServices().contains(call.getService())) {
-                            invalidations.invalidateAnswers(
-                                    "only some later requests call " + call.instance() + ", which now gets faults too");
-                        }
-                        notices.add(RunNotes.UNTESTED_PREFIX + call.callName()
-                                + " (only some later requests make that call, so it got no faults of its own)");
-                    });
+                    .toList()) {
+                extendBaselines(trial, call.callName());
+                if (occasionalInstances.add(call.instance())
+                        && !baseline.calledServices().contains(call.getService())) {
+                    invalidations.invalidateAnswers(
+                            "only some later requests call " + call.instance() + ", which now gets faults too");
+                }
+                notices.add(
+                        followsFaults
+                                ? RunNotes.UNTESTED_PREFIX + call.callName()
+                                        + " (only requests that followed faults made that call, so it got no faults there)"
+                                : RunNotes.GAP_PREFIX + "a request without faults made the call "
+                                        + call.callName()
+                                        + ", but none that ldfi could repeat, so it got no faults. Add a step that causes it or, if it has no trace context, list it under 'ignore'");
+            }
         }
+    }
+
+    /** Makes the baselines long enough to show the rare call {@code callName}. That outdates {@code trial} if its baseline is short. */
+    synchronized void extendBaselines(Trial trial, String callName) throws TargetException {
+        if (!hasRareCall) {
+            hasRareCall = true;
+            invalidations.invalidateAnswers("only some later requests may make the call " + callName);
+        }
+        trial.checkCurrent();
     }
 
     /** Returns the instances with calls that are no attempts of the runs, but that a fault in the whole instance still meets. */

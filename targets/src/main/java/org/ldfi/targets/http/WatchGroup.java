@@ -77,6 +77,9 @@ final class WatchGroup {
             driver.restartInPhase(watch.phase(), isWholeSystem);
             lease.copy().discardIdleMessages();
             isAlone = watches.size() == 1 && driver.isIsolated();
+        } else if (driver.isRarePhase(watch.phase())) {
+            results.set(index, new WatchResult.Deviated());
+            return true;
         } else {
             Observation deviation = driver.continueInPhase(watch.phase());
             if (deviation != null) {

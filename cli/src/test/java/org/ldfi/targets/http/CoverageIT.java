@@ -1,0 +1,112 @@
+package org.ldfi.targets.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.report.store.CampaignDirectory;
+
+/** Whole campaigns on the processes of {@code coverage.py}, whose defects need a call that is easily left out. */
+@Execution(ExecutionMode.CONCURRENT)
+class CoverageIT {
+    private static final Path PROGRAM =
+            Path.of("cli/src/test/resources/org/ldfi/targets/http/coverage.py").toAbsolutePath();
+    private static final String REQUEST = "request: {service: front, path: '/page?id=${run_id}'}\n";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void callOfEverySixthRequestIsFoundAndReplays() throws IOException {
+        runCampaign("batch", REQUEST, "error").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).containsExactly("error:store.get.flush@1");
+        Path output = directory.resolve("out");
+        runLdfi(
+                        "replay",
+                        output,
+                        CampaignDirectory.open(output)
+                                .readResult()
+                                .findings()
+                                .get(0)
+                                .id())
+                .assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void outboxOnAPolledPathLeavesTheVerdictIncomplete() throws IOException {
+        CommandResult run = runCampaign("outbox", REQUEST + "settle_ms: 100", "error");
+
+        assertThat(run.assertExitCode(ExitCode.INCOMPLETE).out())
+                .containsIgnoringWhitespaces("(untested)", "coverage gap: store.post.events");
+    }
+
+    @Test
+    void stepAfterAnExpectedErrorIsSent() throws IOException {
+        String settings =
+                "request: [{service: front, path: /absent}, {service: front, path: /page}]\nexpect: {status: [200, 404]}";
+        runCampaign("unguarded", settings, "error").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).containsExactly("error:store.get.item@1");
+    }
+
+    @Test
+    void callbackOffersNoCrashOfTheEntryService() throws IOException {
+        runCampaign("callback", REQUEST, "crash,crash-during").assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void connectionBelongsToTheProcessThatHoldsItsSocket() throws IOException {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket caller = new Socket(server.getInetAddress(), server.getLocalPort())) {
+            int port = server.getLocalPort();
+            assertThat(OutsideResources.isConnectionOwner(List.of(), port, caller.getLocalPort(), port))
+                    .isNull();
+            // The kernel may skip a row of its table while other sockets close.
+            Awaitility.await()
+                    .atMost(FakeServices.LONG_TIMEOUT)
+                    .until(
+                            () -> OutsideResources.isConnectionOwner(
+                                    List.of(ProcessHandle.current()), port, caller.getLocalPort(), port),
+                            Boolean.TRUE::equals);
+        }
+    }
+
+    private List<String> listFaultSets() {
+        return runLdfi("fault-sets", directory.resolve("out")).out().lines().toList();
+    }
+
+    private CommandResult runCampaign(String variant, String settings, String kinds) throws IOException {
+        Path file = Files.writeString(
+                Files.createDirectories(directory.resolve("system")).resolve("services.yaml"),
+                """
+                version: 1
+                late_window_ms: 500
+                copies: 1
+                services:
+                  front: {start: 'exec python3 -S %1$s %2$s'}
+                  store: {start: 'exec python3 -S %1$s %2$s'}
+                """.formatted(PROGRAM, variant) + settings);
+        return runLdfi(
+                "run",
+                "--services",
+                file,
+                "--max-faults=1",
+                "--fault-kinds=" + kinds,
+                "--output",
+                directory.resolve("out"));
+    }
+}

@@ -1,0 +1,57 @@
+"""Both services of CoverageIT. `coverage.py VARIANT` serves one of them."""
+
+import itertools
+import os
+import sys
+import threading
+import time
+from contextlib import closing, suppress
+from http.client import HTTPConnection, HTTPException
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+VARIANT = sys.argv[1]
+request_numbers = itertools.count(1)
+outbox: list[str] = []
+
+
+def call_service(service: str, path: str, headers: dict[str, str], body: str | None = None) -> bool:
+    """Returns whether the call has status 200."""
+    connection = HTTPConnection(os.environ[service.upper() + "_0_ADDRESS"], timeout=20)
+    with suppress(OSError, HTTPException), closing(connection):
+        connection.request("GET" if body is None else "POST", path, body, headers)
+        return connection.getresponse().status == 200
+    return False
+
+
+def relay_outbox() -> None:
+    while True:
+        time.sleep(0.05)
+        call_service("store", "/events", {}, outbox.pop() if outbox else "")
+
+
+def handle_request(path: str, context: dict[str, str]) -> int:
+    if path == "/item" and VARIANT == "callback":
+        call_service("front", "/callback", context)
+    if not path.startswith("/page"):
+        return 404 if path == "/absent" else 200
+    outbox.append("order 1")
+    if not call_service("store", "/item", context) and VARIANT == "unguarded":
+        return 500
+    if VARIANT == "batch" and next(request_numbers) % 6 == 0 and not call_service("store", "/flush", context):
+        return 500
+    return 200
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", "0")))
+        self.send_response(handle_request(self.path, {"traceparent": self.headers.get("traceparent", "")}))
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+
+    do_POST = do_GET
+
+
+if VARIANT == "outbox" and os.environ["LDFI_INSTANCE"] == "front.0":
+    threading.Thread(target=relay_outbox, daemon=True).start()
+ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler).serve_forever()
