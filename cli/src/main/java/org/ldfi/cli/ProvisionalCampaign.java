@@ -72,7 +72,7 @@ final class ProvisionalCampaign {
             try {
                 if (answers != null && stateDirectory != null) {
                     boolean isResumed = Files.exists(stateDirectory);
-                    checkInvalidation(answers.beginSearch(Files.createDirectories(stateDirectory), isResumed));
+                    answers.beginSearch(Files.createDirectories(stateDirectory), isResumed);
                 }
                 T result = search.get();
                 if (hasInvalidState) {
@@ -162,7 +162,7 @@ final class ProvisionalCampaign {
 
     /** The wait has a thread of its own, since stopping a service cannot be interrupted. */
     private @Nullable String awaitConfirmation(ProvisionalAnswers provisional, long timeoutMs) throws TimeoutException {
-        FutureTask<@Nullable String> wait = new FutureTask<>(() -> provisional.awaitConfirmation(remaining -> {}));
+        FutureTask<@Nullable String> wait = new FutureTask<>(provisional::awaitConfirmation);
         Thread thread = new Thread(wait, "confirmation");
         thread.setDaemon(true);
         thread.start();

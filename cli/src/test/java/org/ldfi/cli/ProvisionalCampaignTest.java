@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -73,9 +72,7 @@ class ProvisionalCampaignTest {
         }
 
         @Override
-        public @Nullable String beginSearch(Path directory, boolean isResumed) {
-            return null;
-        }
+        public void beginSearch(Path directory, boolean isResumed) {}
 
         @Override
         public @Nullable String pollInvalidation() {
@@ -83,7 +80,7 @@ class ProvisionalCampaignTest {
         }
 
         @Override
-        public @Nullable String awaitConfirmation(Consumer<Duration> onWait) {
+        public @Nullable String awaitConfirmation() {
             return invalidations.poll();
         }
 

@@ -3,7 +3,6 @@ package org.ldfi.targets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.TargetException;
 
@@ -12,11 +11,8 @@ import org.ldfi.model.TargetException;
  * before they are confirmed.
  */
 public interface ProvisionalAnswers {
-    /**
-     * Begins a search that keeps its state in {@code directory}. If {@code isResumed}, returns why that state is invalid; otherwise returns null.
-     */
-    @Nullable
-    String beginSearch(Path directory, boolean isResumed);
+    /** Begins a search that keeps its state in {@code directory}, where an earlier process has left results if {@code isResumed}. */
+    void beginSearch(Path directory, boolean isResumed);
 
     /** Returns why the answers so far are invalid, or null. The caller must then discard them all, and ask again. */
     @Nullable
@@ -25,13 +21,11 @@ public interface ProvisionalAnswers {
     /**
      * Waits until the answers so far are final, and returns null; or returns why they are invalid, as {@link
      * #pollInvalidation} does.
-     *
-     * @param onWait receives the expected length of the wait
      */
     @Nullable
-    String awaitConfirmation(Consumer<Duration> onWait) throws TargetException;
+    String awaitConfirmation() throws TargetException;
 
-    /** Returns how long {@link #awaitConfirmation} takes at least, after a new kind of run. */
+    /** Returns how long {@link #awaitConfirmation} takes for each late failure that it repeats. */
     Duration getLateWindow();
 
     /** Returns what the verdict must say about all runs so far, such as the failures that further runs refuted. */

@@ -117,7 +117,7 @@ class RealServicesIT extends CampaignTestBase {
                     CopyPool.LeaseKind.EXCLUSIVE, first -> bed.withLease(CopyPool.LeaseKind.WATCH, second -> true));
 
             assertThat(target.run(experiment).passed()).isTrue();
-            assertThat(target.awaitConfirmation(remaining -> {})).contains("disturbed each other");
+            assertThat(target.awaitConfirmation()).contains("disturbed each other");
             assertThat(target.run(experiment).passed()).isFalse();
         }
     }

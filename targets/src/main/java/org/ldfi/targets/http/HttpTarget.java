@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -90,7 +89,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     }
 
     @Override
-    public @Nullable String beginSearch(Path directory, boolean isResumed) {
+    public void beginSearch(Path directory, boolean isResumed) {
         bed.isResumed.set(isResumed);
         if (!isResumed) {
             // No answer has been used yet, so earlier discoveries invalidate nothing.
@@ -99,7 +98,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             bed.invalidations.invalidateAnswers(
                     "an earlier release of ldfi stored passes without awaiting their late work");
         }
-        return null;
     }
 
     @Override
@@ -122,7 +120,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     }
 
     @Override
-    public @Nullable String awaitConfirmation(Consumer<Duration> onWait) throws TargetException {
+    public @Nullable String awaitConfirmation() throws TargetException {
         while (true) {
             Knowledge knowledge = bed.getKnowledge();
             String invalidation = pollInvalidation();
