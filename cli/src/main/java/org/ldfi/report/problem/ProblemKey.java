@@ -21,7 +21,7 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
 
     /** Matches the reasons that say no more than that the request ended with an error. */
     private static final Pattern CLEAN_FAILURE = Pattern.compile(
-            "the response has status (?![123])|the connection closed|entry result is (error|timeout|unavailable)|entry (error|timeout|unavailable)");
+            "the response has status (?![123])|the connection closed|entry (result is )?(error|timeout|unavailable)(?!, and counter)");
 
     static ProblemKey of(Cause cause) {
         String service = cause.service();
