@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.ldfi.mesh.Action;
 import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Mesh;
@@ -76,7 +77,7 @@ final class MeshCalls {
                         .allMatch(failure ->
                                 step.resultMap().getOrDefault(failure, failure).isSuccess());
         if (step.action() instanceof Action.Call call) {
-            steps.add(new CallStep(step.name(), call, isOptional));
+            steps.add(new CallStep(Objects.requireNonNull(step.name()), call, isOptional));
         } else if (step.action() instanceof Action.Parallel parallel) {
             parallel.branches().forEach(branch -> collectSteps(branch, isOptional, steps));
         }

@@ -27,7 +27,7 @@ class WrongAnswerTest {
             strings = {
                 "the response does not contain 'total'",
                 "the response has status 200",
-"entry result is error, and counter charges is 2, expected at most 1",
+                "entry result is error, and counter charges is 2, expected at most 1",
                 "the response has no JSON value at order.id in step 1 of 2",
                 "after it, requests without faults keep failing: the response has status 503"
             })
