@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,6 +58,7 @@ final class ComposeDrafter {
                         !service.hasProfile() && service.replicaCount() > 0 && !KnownSoftware.isMonitoringTool(service))
                 .toList();
         started.forEach(service -> service.hostNames().forEach(host -> drafter.servicesByHostName.put(host, service)));
+        started.forEach(service -> service.hostNames().forEach(host -> drafter.servicesByHostName.putIfAbsent(host.toLowerCase(Locale.ROOT), service)));
         started.forEach(drafter::addCalls);
         List<Service> proxied = started.stream()
                 .filter(service ->
@@ -239,7 +241,9 @@ final class ComposeDrafter {
                         + ", which has no proxy. To test those calls, add that port as another service.");
             } else if (variables.isEmpty()) {
                 tasks.add("In " + overrideName + ", set " + address.variable() + " so that it reaches " + callee
-                        + " at " + host + ":" + listenPort + ".");
+                        + " at " + host + ":" + listenPort
+                        + (address.isAmbiguous() ? ", if it is an address." : ".")
+                        + (address.portVariable().isEmpty() ? "" : " Its port may come from " + address.portVariable() + "."));
             } else {
                 variables.forEach((name, value) -> override.setVariable(caller.name(), name, value));
             }

@@ -3,6 +3,7 @@ package org.ldfi.importer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The parts of a Compose file that matter to a services file, with variables substituted.
@@ -10,6 +11,8 @@ import java.util.Set;
  * @param isPartial whether {@code include}, {@code extends} or {@code env_file} refers to definitions that were not read
  */
 record ComposeFile(List<Service> services, boolean isPartial) {
+    private static final Pattern LONG_ID = Pattern.compile("(?=\\p{Alpha}*+\\d)\\p{Alnum}{12}");
+
     /**
      * @param image without its tag; empty if the file names none
      * @param isBuilt whether the image is built from source
@@ -17,6 +20,7 @@ record ComposeFile(List<Service> services, boolean isPartial) {
      * @param healthCheck the command of its health check, or the empty string
      * @param hasProfile whether it starts only with a profile
      * @param networkMode its {@code network_mode}, or the empty string
+     * @param sourceText its environment and health check as the file has them, before variables are substituted
      */
     record Service(
             String name,
@@ -31,7 +35,13 @@ record ComposeFile(List<Service> services, boolean isPartial) {
             int replicaCount,
             boolean hasProfile,
             boolean hasVolumes,
-            String networkMode) {
+            String networkMode,
+            String sourceText) {
+        /** Returns whether a draft may hold the URL path {@code path}. A part that a variable supplies, or a long id, may be a token. */
+        boolean mayCopyPath(String path) {
+            return path.equals("/") || (sourceText.contains(path) && !LONG_ID.matcher(path).find());
+        }
+
         boolean usesHostNetwork() {
             return networkMode.equals("host");
         }

@@ -79,7 +79,7 @@ final class ComposeReader {
         hostNames.remove("");
         Set<String> dependencies =
                 new LinkedHashSet<>(mergeMappings(layers, "depends_on").keySet());
-        Map<String, String> linkedServicesByAlias = new TreeMap<>();
+        Map<String, String> linkedServicesByAlias = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         listItems(layers, "links").stream()
                 .map(link -> variables.expandText(link.asString()))
                 .forEach(link -> linkedServicesByAlias.put(
@@ -105,7 +105,21 @@ final class ComposeReader {
                 NumberUtils.toInt(replicas.isEmpty() ? readLastText(layers, "scale") : replicas, 1),
                 !listItems(layers, "profiles").isEmpty(),
                 !listItems(layers, "volumes").isEmpty(),
-                readLastText(layers, "network_mode"));
+                readLastText(layers, "network_mode"),
+                joinScalars(findValues(layers, "environment")) + " " + joinScalars(findValues(layers, "healthcheck")));
+    }
+
+    private static String joinScalars(List<YamlNode> nodes) {
+        return nodes.stream()
+                .map(node -> {
+                    if (node.entries() != null) {
+                        return joinScalars(node.asMapping().values().stream().map(YamlNode.Entry::value).toList());
+                    }
+                    return node.items() == null
+                            ? StringUtils.truncate(node.asString(), ComposeVariables.MAX_VALUE_LENGTH)
+                            : joinScalars(node.asList());
+                })
+                .collect(Collectors.joining(" "));
     }
 
     private static List<YamlNode> findValues(List<YamlNode> layers, String key) {

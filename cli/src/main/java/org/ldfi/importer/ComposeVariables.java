@@ -13,7 +13,7 @@ import org.ldfi.meshfile.TextFile;
 /** The variables of a Compose file, and their substitution as the Compose specification defines it. */
 final class ComposeVariables {
     /** Ports, hosts and images are shorter. The limit also stops variables that double in size on each line. */
-    private static final int MAX_VALUE_LENGTH = 1_000;
+    static final int MAX_VALUE_LENGTH = 1_000;
 
     private static final Pattern ASSIGNMENT = Pattern.compile(
             "\\s*+(?:export\\s++)?(\\w++)\\s*+[=:]\\s*+(?:'([^']*+)'.*|\"([^\"]*+)\".*|(.*?)(?:\\s#.*)?)");

@@ -137,8 +137,8 @@ final class TraceDrafter {
     /** Adds the callee that only {@code span} shows. */
     private void addUntracedCall(TraceSpan span) {
         String store = span.findTag(STORE_KEYS);
-        String peer =
-                span.findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname");
+        String peer = UrlPaths.removeCredentials(
+                span.findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname"));
         if (peer.isEmpty() && EMBEDDED_DATABASES.contains(store)) {
             return;
         }
