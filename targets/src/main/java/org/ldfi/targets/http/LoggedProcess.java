@@ -29,6 +29,9 @@ import org.ldfi.targets.http.proxy.Secrets;
  */
 record LoggedProcess(String label, ProcessTree tree, Path logFile, Future<?> truncation) implements AutoCloseable {
     private static final int MAX_EXCERPT_BYTES = 2000;
+    /** The name of a credential may come long before the excerpt that holds the end of its value. */
+    private static final int MAX_REDACTED_BYTES = 64 << 10;
+
     private static final long PAGE_BYTES = 4096;
     private static final long MAX_LOG_BYTES = 64 << 20;
     private static final long TRUNCATION_INTERVAL_MS = 100;
@@ -77,13 +80,25 @@ record LoggedProcess(String label, ProcessTree tree, Path logFile, Future<?> tru
     String describeFailure() throws IOException {
         Process process = tree.getProcess();
         String state = process.isAlive() ? " did not finish in time" : " exited with code " + process.exitValue();
-        return ("the command of '" + label + "'" + state + "\n" + readLogEnd()).strip();
+        return ("the command of '" + label + "'" + state + "\n" + readRedactedLogEnd()).strip();
     }
 
+    /** Returns the end of the output for a message. */
+    String readRedactedLogEnd() throws IOException {
+        String text = Secrets.redactText(readLogEnd(MAX_REDACTED_BYTES));
+        int excessCount = text.codePointCount(0, text.length()) - MAX_EXCERPT_BYTES;
+        return text.substring(text.offsetByCodePoints(0, Math.max(0, excessCount)));
+    }
+
+    /** Returns the end of the output for a comparison, as of two build ids. Only values from the environment are masked. */
     String readLogEnd() throws IOException {
+        return readLogEnd(MAX_EXCERPT_BYTES);
+    }
+
+    private String readLogEnd(int maxByteCount) throws IOException {
         try (FileChannel channel = FileChannel.open(logFile)) {
             // The margin lets a secret be recognized that the start of the excerpt would cut in two.
-            int byteCount = MAX_EXCERPT_BYTES + Secrets.getMaxEncodedLength();
+            int byteCount = maxByteCount + Secrets.getMaxEncodedLength();
             long startPosition = Math.max(0, channel.size() - byteCount);
             InputStream input = Channels.newInputStream(channel.position(startPosition));
             String text = new String(input.readNBytes(byteCount), StandardCharsets.UTF_8);

@@ -20,7 +20,7 @@ final class UnreachedClientSteps {
             Response response = responses.get(index);
             String result = Objects.requireNonNullElse(response.error(), Integer.toString(response.status()));
             exchanges.add(new Exchange(
-                    "", "", step.method(), Secrets.maskCredentials(Secrets.maskSecrets(step.path())), "", result, ""));
+                    "", "", step.method(), Secrets.redactText(step.path()), "", result, ""));
         }
         return exchanges;
     }

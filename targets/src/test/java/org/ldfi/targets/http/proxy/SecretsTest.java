@@ -7,15 +7,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class SecretsTest {
     @Test
     void credentialsThatNoVariableNamesAreMaskedInMessages() {
-        assertThat(Secrets.maskCredentials("{\"accessToken\": \"a\\\"b\", \"order\": \"17\", \"password\":\"cut of"))
+        assertThat(Secrets.redactText("{\"accessToken\": \"a\\\"b\", \"order\": \"17\", \"password\":\"cut of"))
                 .isEqualTo("{\"accessToken\": \"***\", \"order\": \"17\", \"password\":\"***");
-        assertThat(Secrets.maskCredentials("/pay?api_key=k1&amount=3 eyJhbGci.eyJzdWIi.c2ln"))
+        assertThat(Secrets.redactText("/pay?api_key=k1&amount=3 eyJhbGci.eyJzdWIi.c2ln"))
                 .isEqualTo("/pay?api_key=***&amount=3 ***");
     }
 
@@ -38,6 +41,47 @@ class SecretsTest {
                         .isEqualTo(">");
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"tokens": ["a]", {"b": "}"}], "n": 1}        | {"tokens": ***, "n": 1}
+            {"session": {"id": "cut of                    | {"session": ***
+            {"password": 1234, "token": null}             | {"password": ***, "token": null}
+            "{\\"password\\": \\"a\\\\\\"b\\", \\"n\\": 1}" | "{\\"password\\": \\"***\\", \\"n\\": 1}"
+            {'secret_key': 'a b'} { token: 'c' }          | {'secret_key': '***'} { token: '***' }
+            password="a b" n=1                            | password="***" n=1
+            /a?next=%2Fb%3Ftoken%3Dc%26n%3D1              | /a?next=%2Fb%3Ftoken%3D***%26n%3D1
+            Authorization: Bearer abc                     | Authorization: Bearer ***
+            invalid token: expired; token=${env.NAME}     | invalid token: expired; token=${env.NAME}
+            """)
+    void credentialIsMaskedWholeInEachSyntax(String text, String expectedText) {
+        assertThat(Secrets.redactText(text)).isEqualTo(expectedText);
+        assertThat(Secrets.redactText(expectedText)).isEqualTo(expectedText);
+    }
+
+    @Test
+    void valueIsMaskedAfterUpToThreeLevelsOfEscaping() {
+        String value = "nested+ \"é\\%value==";
+        Secrets.addSecret("NESTED", value);
+        List<String> forms = List.of(value);
+        for (int level = 0; level < 3; level++) {
+            forms = forms.stream()
+                    .flatMap(form -> Stream.of(
+                            URLEncoder.encode(form, StandardCharsets.UTF_8),
+                            JsonMapper.shared().writeValueAsString(form).replaceAll("^\"|\"$", "")))
+                    .toList();
+            assertThat(forms).map(Secrets::redactText).containsOnly("${env.NESTED}");
+        }
+    }
+
+    @Test
+    void savedValueIsMaskedOnlyIfItIsNamedLikeACredential() {
+        Secrets.addSavedValue("first", "/access_token", "saved+first=");
+        Secrets.addSavedValue("session_id", "/id", "savedSecond");
+        Secrets.addSavedValue("order", "/id", "savedThird");
+
+        assertThat(Secrets.redactText("/saved%2Bfirst%3D/savedSecond/savedThird")).isEqualTo("/***/***/savedThird");
     }
 
     @Test
