@@ -91,6 +91,6 @@ record ComposeAddress(Service callee, String variable, String text, int port, St
             return port > 0 ? Map.of(variable, newHost + ":" + newPort) : Map.of();
         }
         Matcher url = PLAIN_URL.matcher(value);
-        return url.matches() ? Map.of(variable, url.group(1) + newHost + ":" + newPort + url.group(2)) : Map.of();
+        return url.matches() && caller.mayCopyPath(url.group(2)) ? Map.of(variable, url.group(1) + newHost + ":" + newPort + url.group(2)) : Map.of();
     }
 }

@@ -18,8 +18,8 @@ public final class RequestsFile {
     /** A comment after the object. It has no brace, so it cannot start inside a value. */
     private static final Pattern TRAILING_COMMENT = Pattern.compile("(?<=})\\s*+//[^}]*+$");
     /** Group 1 is a curly quote that starts a key or a value. The other alternatives skip quoted strings and a comment. */
-    private static final Pattern OPENING_QUOTE = Pattern.compile(
-            "[{,:]\\s*+(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|(?:'[^']*+')++|([\\x{2018}-\\x{201F}]))|\\s#.*");
+    private static final Pattern OPENING_QUOTE =
+            Pattern.compile("[{,:]\\s*+(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|(?:'[^']*+')++|([\\x{2018}-\\x{201F}]))|\\s#.*");
 
     private RequestsFile() {}
 
@@ -38,8 +38,9 @@ public final class RequestsFile {
                             + ": expected one JSON object on each line, such as {\"device\": \"tv\"}");
                 }
                 if (OPENING_QUOTE.matcher(line).results().anyMatch(match -> match.group(1) != null)) {
-                    throw new InputException(sourceName + ":" + (index + 1)
-                            + ": a key or value starts with a curly quote; use straight quotes, as in {\"device\": \"tv\"}");
+                    throw new InputException(
+                            sourceName + ":" + (index + 1)
+                                    + ": a key or value starts with a curly quote; use straight quotes, as in {\"device\": \"tv\"}");
                 }
                 requests.add(readRequest(YamlTreeBuilder.parse(line, sourceName, index + 1)));
             }

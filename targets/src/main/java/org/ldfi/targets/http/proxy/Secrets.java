@@ -67,7 +67,8 @@ public final class Secrets {
                 LITERALS_BY_SAVED_TOKEN.remove(value);
                 LITERALS_BY_SAVED_TOKEN.put(value, List.of(value.split("\\P{Alnum}+")));
                 if (LITERALS_BY_SAVED_TOKEN.size() > MAX_SAVED_TOKEN_COUNT) {
-                    LITERALS_BY_SAVED_TOKEN.remove(LITERALS_BY_SAVED_TOKEN.keySet().iterator().next());
+                    LITERALS_BY_SAVED_TOKEN.remove(
+                            LITERALS_BY_SAVED_TOKEN.keySet().iterator().next());
                 }
             }
         }
@@ -128,7 +129,8 @@ public final class Secrets {
     /** Returns the most bytes that one value can take in a text, so that an excerpt can be read with that margin. */
     public static int getMaxEncodedLength() {
         return SECRETS_BY_TEXT.keySet().stream()
-                .mapToInt(text -> text.length() + text.replaceAll("\\p{Alnum}", "").length() * MAX_ESCAPE_LENGTH)
+                .mapToInt(text ->
+                        text.length() + text.replaceAll("\\p{Alnum}", "").length() * MAX_ESCAPE_LENGTH)
                 .max()
                 .orElse(0);
     }
@@ -147,10 +149,7 @@ public final class Secrets {
             return character;
         }
         byte[] bytes = character.getBytes(StandardCharsets.UTF_8);
-        String jsonEscape = character
-                .chars()
-                .mapToObj("u%04x"::formatted)
-                .collect(Collectors.joining(BACKSLASHES));
+        String jsonEscape = character.chars().mapToObj("u%04x"::formatted).collect(Collectors.joining(BACKSLASHES));
         String otherForm = character.equals(" ")
                 ? "\\+|" + PERCENT_SIGN + "2[Bb]"
                 : Pattern.quote(new String(bytes, StandardCharsets.ISO_8859_1));

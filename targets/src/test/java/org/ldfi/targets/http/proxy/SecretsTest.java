@@ -81,7 +81,8 @@ class SecretsTest {
         Secrets.addSavedValue("session_id", "/id", "savedSecond");
         Secrets.addSavedValue("order", "/id", "savedThird");
 
-        assertThat(Secrets.redactText("/saved%2Bfirst%3D/savedSecond/savedThird")).isEqualTo("/***/***/savedThird");
+        assertThat(Secrets.redactText("/saved%2Bfirst%3D/savedSecond/savedThird"))
+                .isEqualTo("/***/***/savedThird");
     }
 
     @Test
