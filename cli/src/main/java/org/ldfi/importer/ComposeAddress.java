@@ -50,7 +50,9 @@ record ComposeAddress(Service callee, String variable, String text, int port, St
                             || value.startsWith("@", matcher.start() - 1)
                             || isLikelyPort(number, callee, variable);
                     addresses.add(new ComposeAddress(callee, variable, matcher.group(), isPort ? number : 0, ""));
-                } else if (value.contains("//") || value.contains("(" + host + ")") || ADDRESS_VARIABLE.matcher(variable).matches()) {
+                } else if (value.contains("//")
+                        || value.contains("(" + host + ")")
+                        || ADDRESS_VARIABLE.matcher(variable).matches()) {
                     addresses.add(createWithoutPort(caller, callee, variable, host));
                 }
             }
@@ -62,7 +64,8 @@ record ComposeAddress(Service callee, String variable, String text, int port, St
     private static boolean isLikelyPort(int number, Service callee, String variable) {
         return callee.ports().stream().anyMatch(port -> port.containerPort() == number)
                 || (!CREDENTIAL_VARIABLE.matcher(variable).matches()
-                        && (callee.ports().isEmpty() || ADDRESS_VARIABLE.matcher(variable).matches()));
+                        && (callee.ports().isEmpty()
+                                || ADDRESS_VARIABLE.matcher(variable).matches()));
     }
 
     private static ComposeAddress createWithoutPort(Service caller, Service callee, String variable, String host) {
@@ -91,6 +94,8 @@ record ComposeAddress(Service callee, String variable, String text, int port, St
             return port > 0 ? Map.of(variable, newHost + ":" + newPort) : Map.of();
         }
         Matcher url = PLAIN_URL.matcher(value);
-        return url.matches() && caller.mayCopyPath(url.group(2)) ? Map.of(variable, url.group(1) + newHost + ":" + newPort + url.group(2)) : Map.of();
+        return url.matches() && caller.mayCopyPath(url.group(2))
+                ? Map.of(variable, url.group(1) + newHost + ":" + newPort + url.group(2))
+                : Map.of();
     }
 }

@@ -58,7 +58,8 @@ final class ComposeDrafter {
                         !service.hasProfile() && service.replicaCount() > 0 && !KnownSoftware.isMonitoringTool(service))
                 .toList();
         started.forEach(service -> service.hostNames().forEach(host -> drafter.servicesByHostName.put(host, service)));
-        started.forEach(service -> service.hostNames().forEach(host -> drafter.servicesByHostName.putIfAbsent(host.toLowerCase(Locale.ROOT), service)));
+        started.forEach(service -> service.hostNames()
+                .forEach(host -> drafter.servicesByHostName.putIfAbsent(host.toLowerCase(Locale.ROOT), service)));
         started.forEach(drafter::addCalls);
         List<Service> proxied = started.stream()
                 .filter(service ->
@@ -243,7 +244,9 @@ final class ComposeDrafter {
                 tasks.add("In " + overrideName + ", set " + address.variable() + " so that it reaches " + callee
                         + " at " + host + ":" + listenPort
                         + (address.isAmbiguous() ? ", if it is an address." : ".")
-                        + (address.portVariable().isEmpty() ? "" : " Its port may come from " + address.portVariable() + "."));
+                        + (address.portVariable().isEmpty()
+                                ? ""
+                                : " Its port may come from " + address.portVariable() + "."));
             } else {
                 variables.forEach((name, value) -> override.setVariable(caller.name(), name, value));
             }

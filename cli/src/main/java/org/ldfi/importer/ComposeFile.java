@@ -39,7 +39,8 @@ record ComposeFile(List<Service> services, boolean isPartial) {
             String sourceText) {
         /** Returns whether a draft may hold the URL path {@code path}. A part that a variable supplies, or a long id, may be a token. */
         boolean mayCopyPath(String path) {
-            return path.equals("/") || (sourceText.contains(path) && !LONG_ID.matcher(path).find());
+            return path.equals("/")
+                    || (sourceText.contains(path) && !LONG_ID.matcher(path).find());
         }
 
         boolean usesHostNetwork() {

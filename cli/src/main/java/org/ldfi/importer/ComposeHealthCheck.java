@@ -34,7 +34,8 @@ record ComposeHealthCheck(int port, Optional<String> ready) {
                                 || service.hostNames().contains(url.group(1)))
                         .map(url -> new ComposeHealthCheck(
                                 NumberUtils.toInt(url.group(3), HTTP_PORT),
-                                UrlPaths.findPath(Objects.toString(url.group(4), "/")).filter(service::mayCopyPath)));
+                                UrlPaths.findPath(Objects.toString(url.group(4), "/"))
+                                        .filter(service::mayCopyPath)));
         return endpoints
                 .filter(endpoint -> endpoint.port > 0 && endpoint.port <= MAX_PORT)
                 .findFirst();

@@ -113,7 +113,9 @@ final class ComposeReader {
         return nodes.stream()
                 .map(node -> {
                     if (node.entries() != null) {
-                        return joinScalars(node.asMapping().values().stream().map(YamlNode.Entry::value).toList());
+                        return joinScalars(node.asMapping().values().stream()
+                                .map(YamlNode.Entry::value)
+                                .toList());
                     }
                     return node.items() == null
                             ? StringUtils.truncate(node.asString(), ComposeVariables.MAX_VALUE_LENGTH)

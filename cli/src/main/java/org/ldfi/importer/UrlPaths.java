@@ -15,13 +15,16 @@ final class UrlPaths {
     private static final Pattern URL_HOST =
             Pattern.compile("(?:[^=]*@|[\\w:+]+://)?(?:tcp\\()?([\\w.-]++)(?::\\d++)?(?:[/?;,)][^@]*+)?");
 
-    private static final Pattern HOST_PROPERTY = Pattern.compile("(?i)(?:^|[; ])(?:host|server|data source)=(?:tcp:)?([\\w.-]++)");
+    private static final Pattern HOST_PROPERTY =
+            Pattern.compile("(?i)(?:^|[; ])(?:host|server|data source)=(?:tcp:)?([\\w.-]++)");
 
     private UrlPaths() {}
 
     /** Returns only the host of {@code peerName} if it is a URL or a connection string, and otherwise all of it. */
     static String removeCredentials(String peerName) {
-        if (!peerName.contains("://") && !peerName.contains("=") && !(peerName.contains(":") && peerName.contains("@"))) {
+        if (!peerName.contains("://")
+                && !peerName.contains("=")
+                && !(peerName.contains(":") && peerName.contains("@"))) {
             return peerName;
         }
         Matcher url = URL_HOST.matcher(peerName);

@@ -33,14 +33,17 @@ class ImportedAddressesTest {
             DB_HOST: API, DB_PORT: 81                  | DB_PORT: '9002'
             """)
     void addressIsRedirectedOrBecomesATaskWithoutItsSecret(String variables, String expectedText) throws IOException {
-        assertThat(importText("services: {web: {ports: ['80:80'], environment: {" + variables + "}}, api: {expose: [81]}}"))
+        assertThat(importText(
+                        "services: {web: {ports: ['80:80'], environment: {" + variables + "}}, api: {expose: [81]}}"))
                 .contains(expectedText, "127.0.0.1:9003:81")
                 .doesNotContain("hunter2", ":12345", " 12345");
     }
 
     @Test
     void tokenInThePathOfAHealthCheckIsNotCopied() throws IOException {
-        assertThat(importText("services: {web: {ports: ['80:80'], healthcheck: {test: 'curl http://localhost/up/${TOKEN}'}}}"))
+        assertThat(
+                        importText(
+                                "services: {web: {ports: ['80:80'], healthcheck: {test: 'curl http://localhost/up/${TOKEN}'}}}"))
                 .contains("Add 'ready: PATH'")
                 .doesNotContain("hunter2");
     }
@@ -58,13 +61,17 @@ class ImportedAddressesTest {
                 [{"traceId": "000000000000000a", "id": "000000000000000a", "kind": "SERVER", "localEndpoint": {"serviceName": "web"}},
                  {"traceId": "000000000000000a", "id": "000000000000000b", "parentId": "000000000000000a", "kind": "CLIENT",
                   "localEndpoint": {"serviceName": "web"}, "tags": {"peer.service": "%s"}}]
-                """.formatted(peer))).contains("\n  " + expectedName + ":\n").doesNotContainIgnoringCase("hunter2");
+                """.formatted(peer)))
+                .contains("\n  " + expectedName + ":\n")
+                .doesNotContainIgnoringCase("hunter2");
     }
 
     /** Returns all that the import writes and prints. */
     private String importText(String text) throws IOException {
         Importer.Result result = Importer.importFile(
-                Files.writeString(directory.resolve("input"), text), directory.resolve("services.yaml"), Map.of("TOKEN", "hunter2"));
+                Files.writeString(directory.resolve("input"), text),
+                directory.resolve("services.yaml"),
+                Map.of("TOKEN", "hunter2"));
         return result.text() + String.join("\n", result.extraFiles().values()) + result.tasks();
     }
 }

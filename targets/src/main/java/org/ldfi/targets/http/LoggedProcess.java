@@ -85,7 +85,7 @@ record LoggedProcess(String label, ProcessTree tree, Path logFile, Future<?> tru
 
     /** Returns the end of the output for a message. */
     String readRedactedLogEnd() throws IOException {
-        String text = Secrets.redactText(readLogEnd(MAX_REDACTED_BYTES));
+        String text = Secrets.maskCredentials(readLogEnd(MAX_REDACTED_BYTES));
         int excessCount = text.codePointCount(0, text.length()) - MAX_EXCERPT_BYTES;
         return text.substring(text.offsetByCodePoints(0, Math.max(0, excessCount)));
     }

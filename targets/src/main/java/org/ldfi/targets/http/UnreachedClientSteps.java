@@ -19,7 +19,7 @@ final class UnreachedClientSteps {
             RequestTemplate step = steps.get(index);
             Response response = responses.get(index);
             String result = Objects.requireNonNullElse(response.error(), Integer.toString(response.status()));
-            exchanges.add(new Exchange("", "", step.method(), Secrets.redactText(step.path()), "", result, ""));
+            exchanges.add(new Exchange("", "", step.method(), Secrets.maskCredentials(step.path()), "", result, ""));
         }
         return exchanges;
     }

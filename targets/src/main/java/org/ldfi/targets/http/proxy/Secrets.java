@@ -17,7 +17,7 @@ import org.ldfi.model.Credentials;
 
 /**
  * The values that requests take from the environment, and the credentials that they save. Services may copy them into paths, bodies and
- * logs, so every text from a service or a command passes {@link #redactText} before it is stored or printed. They belong to the process.
+ * logs, so every text from a service or a command passes {@link #maskCredentials} before it is stored or printed. They belong to the process.
  */
 public final class Secrets {
     /** A shorter value, such as a region, also occurs inside other words, so it is masked only as a whole word. */
@@ -75,12 +75,12 @@ public final class Secrets {
     }
 
     /** Returns {@code text} with {@code ${env.NAME}} for each value from the environment, and {@code ***} for each other credential. */
-    public static String redactText(String text) {
-        return redactText(text, value -> QUOTED_VALUE.matcher(value).replaceFirst("$1***$2"));
+    public static String maskCredentials(String text) {
+        return maskCredentials(text, value -> QUOTED_VALUE.matcher(value).replaceFirst("$1***$2"));
     }
 
-    /** As {@link #redactText(String)}, with what {@code replacer} returns for each saved token and each of the {@link Credentials}. */
-    public static String redactText(String text, UnaryOperator<String> replacer) {
+    /** As {@link #maskCredentials(String)}, with what {@code replacer} returns for each saved token and each of the {@link Credentials}. */
+    public static String maskCredentials(String text, UnaryOperator<String> replacer) {
         String masked = maskSecrets(text);
         for (String token : listCandidateTokens(masked)) {
             masked = compilePattern(token).matcher(masked).replaceAll(Matcher.quoteReplacement(replacer.apply(token)));
@@ -109,11 +109,6 @@ public final class Secrets {
             masked = secret.pattern().matcher(masked).replaceAll(Matcher.quoteReplacement(secret.placeholder()));
         }
         return masked;
-    }
-
-    /** The same as {@link #redactText(String)}. */
-    public static String maskCredentials(String text) {
-        return redactText(text);
     }
 
     /** Returns the masked end of {@code text}: from {@code startIndex}, or from the end of a value that covers that index. */

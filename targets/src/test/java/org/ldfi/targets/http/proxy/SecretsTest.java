@@ -16,9 +16,9 @@ import tools.jackson.databind.json.JsonMapper;
 class SecretsTest {
     @Test
     void credentialsThatNoVariableNamesAreMaskedInMessages() {
-        assertThat(Secrets.redactText("{\"accessToken\": \"a\\\"b\", \"order\": \"17\", \"password\":\"cut of"))
+        assertThat(Secrets.maskCredentials("{\"accessToken\": \"a\\\"b\", \"order\": \"17\", \"password\":\"cut of"))
                 .isEqualTo("{\"accessToken\": \"***\", \"order\": \"17\", \"password\":\"***");
-        assertThat(Secrets.redactText("/pay?api_key=k1&amount=3 eyJhbGci.eyJzdWIi.c2ln"))
+        assertThat(Secrets.maskCredentials("/pay?api_key=k1&amount=3 eyJhbGci.eyJzdWIi.c2ln"))
                 .isEqualTo("/pay?api_key=***&amount=3 ***");
     }
 
@@ -56,8 +56,8 @@ class SecretsTest {
             invalid token: expired; token=${env.NAME}     | invalid token: expired; token=${env.NAME}
             """)
     void credentialIsMaskedWholeInEachSyntax(String text, String expectedText) {
-        assertThat(Secrets.redactText(text)).isEqualTo(expectedText);
-        assertThat(Secrets.redactText(expectedText)).isEqualTo(expectedText);
+        assertThat(Secrets.maskCredentials(text)).isEqualTo(expectedText);
+        assertThat(Secrets.maskCredentials(expectedText)).isEqualTo(expectedText);
     }
 
     @Test
@@ -71,7 +71,7 @@ class SecretsTest {
                             URLEncoder.encode(form, StandardCharsets.UTF_8),
                             JsonMapper.shared().writeValueAsString(form).replaceAll("^\"|\"$", "")))
                     .toList();
-            assertThat(forms).map(Secrets::redactText).containsOnly("${env.NESTED}");
+            assertThat(forms).map(Secrets::maskCredentials).containsOnly("${env.NESTED}");
         }
     }
 
@@ -81,7 +81,7 @@ class SecretsTest {
         Secrets.addSavedValue("session_id", "/id", "savedSecond");
         Secrets.addSavedValue("order", "/id", "savedThird");
 
-        assertThat(Secrets.redactText("/saved%2Bfirst%3D/savedSecond/savedThird"))
+        assertThat(Secrets.maskCredentials("/saved%2Bfirst%3D/savedSecond/savedThird"))
                 .isEqualTo("/***/***/savedThird");
     }
 
