@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cluster.launch.Addresses;
 import org.ldfi.cluster.launch.ClusterReport;
 
@@ -73,6 +75,24 @@ class EmptyDisksIT {
             assertThat(Submissions.listKeys(cluster)).isEqualTo(keys);
             assertThat(directory.resolve("coordinator-1")).isDirectoryContaining("glob:**/superseded-*");
             assertThat(cluster.getRoot().resolve("nodes")).doesNotExist();
+        }
+    }
+
+    @Test
+    void overlappingReplacementsDoNotEmptyAMajority() {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.startAll("--standbys", 0, "--workers", 0);
+            List<String> keys = Submissions.submitAll(cluster, "key", 1);
+
+            CompletableFuture<CommandResult> first = CompletableFuture.supplyAsync(
+                    () -> cluster.runClusterCommand("replace", "coordinator-1", "--timeout", "90s"),
+                    task -> new Thread(task).start());
+            CommandResult second = cluster.runClusterCommand("replace", "coordinator-2", "--timeout", "90s");
+
+            assertThat(List.of(first.join().exitCode(), second.exitCode()))
+                    .contains(0)
+                    .isSubsetOf(0, 2);
+            assertThat(Submissions.listKeys(cluster)).isEqualTo(keys);
         }
     }
 

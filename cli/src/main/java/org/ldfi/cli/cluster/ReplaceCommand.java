@@ -15,6 +15,7 @@ import org.ldfi.cluster.launch.Shutdown;
 import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.store.LogStore;
 import org.ldfi.cluster.tls.Role;
+import org.ldfi.files.DirectoryLock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +37,17 @@ final class ReplaceCommand extends DirectoryCommand {
 
     @Override
     int run(ClusterDirectory directory) throws IOException, InterruptedException {
+        if (!Files.isWritable(directory.root()) || !directory.hasConfig()) {
+            return replaceCoordinator(directory);
+        }
+        // Two commands would each count the log that the other is about to remove.
+        try (DirectoryLock unused =
+                DirectoryLock.acquire(directory.getRunDirectory().resolve("replace"))) {
+            return replaceCoordinator(directory);
+        }
+    }
+
+    private int replaceCoordinator(ClusterDirectory directory) throws IOException, InterruptedException {
         ClusterConfig previous = directory.readConfig();
         CoordinatorAddress previousAddress = previous.getCoordinator(name);
         ClusterConfig config = previous.withCoordinator(host == null ? previousAddress : Addresses.parse(name, host));
