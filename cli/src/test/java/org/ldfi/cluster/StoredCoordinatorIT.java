@@ -36,8 +36,9 @@ class StoredCoordinatorIT {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"1, killed", "1, stopped", "2, killed", "2, stopped", "3, killed", "3, stopped"})
+    @CsvSource({"1, killed", "1, stopped", "2, killed", "2, stopped", "3, killed", "3, stopped", "4, killed"})
     void anUpgradeKeepsCampaignsVerdictsAndExperiments(int formatVersion, String shutdown) throws IOException {
+        boolean isReconstructed = formatVersion < 4 && shutdown.equals("killed");
         Path archive = Path.of("cli/src/test/resources/org/ldfi/cluster/coordinator-v" + formatVersion + ".zip");
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"));
                 FileSystem fixture = FileSystems.newFileSystem(archive)) {
@@ -67,8 +68,8 @@ class StoredCoordinatorIT {
             assertThat(CampaignDirectory.open(directory.resolve("export-4"))
                             .readResult()
                             .completeUpTo())
-                    .isEqualTo(shutdown.equals("killed") ? null : 1);
-            if (shutdown.equals("killed")) {
+                    .isEqualTo(isReconstructed ? null : 1);
+            if (isReconstructed) {
                 CommandResult export = runOnCluster("export", 5, "--output", directory.resolve("refused"));
                 assertThat(export.assertExitCode(ExitCode.BAD_INPUT).err()).contains("--key registered --resume");
                 runOnCluster("submit", "--target", "example", "--max-faults", 1, "--key", "registered", "--resume")

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.ldfi.campaign.Futures;
@@ -268,8 +267,7 @@ final class Leader {
 
     /** As {@link #readState}, but {@code reader} sees no end of its campaigns that another release could not replay. */
     private <T> CompletableFuture<T> readCampaigns(LongPredicate isRead, Supplier<T> reader) {
-        return readState(() -> awaitEndRecords(isRead).thenApply(ignored -> reader.get()))
-                .thenCompose(Function.identity());
+        return readState(() -> isRead).thenCompose(this::awaitEndRecords).thenApply(ignored -> reader.get());
     }
 
     /** Completes under the lock. */

@@ -77,6 +77,21 @@ class EndRecordTest {
     }
 
     @Test
+    void anExportOfSeveralPartsIsAdoptedWhole() {
+        CampaignDefinition.Builder definition = defineCampaign("example", 2);
+        definition
+                .getSearchOptionsBuilder()
+                .getRequestsBuilderList()
+                .forEach(request -> request.addKeys("zzz").addValues("x".repeat(50_000)));
+        cluster.checker.comparesWithOracle = false;
+        cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS);
+
+        assertThat(cluster.getCampaign(1).getStoredBytes()).isGreaterThan(5 << 20);
+        assertThat(describeCampaigns(replayLog(cluster, entry -> {})))
+                .isEqualTo(describeCampaigns(cluster.checker.getState()));
+    }
+
+    @Test
     void anEndRecordSurvivesRepeatedPartsAndASnapshotAfterEach() throws IOException {
         cancelAfterFirstFinding();
         List<LogEntry> recordEntries = new ArrayList<>();

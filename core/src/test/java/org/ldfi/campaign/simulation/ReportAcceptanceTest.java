@@ -29,10 +29,13 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
+import org.ldfi.model.TargetException;
+import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.Task;
 import org.ldfi.solver.proto.RunNotesMessage;
 import org.ldfi.solver.proto.TaskMessage;
 
@@ -156,17 +159,26 @@ class ReportAcceptanceTest {
         Experiment guess = new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash:leaf0.0")));
         definition.getSearchOptionsBuilder().addWarmStart(SolverCodec.encodeExperiment(guess));
         cluster.checker.comparesWithOracle = false;
+        // Plain evidence ends the guarded search, which withdraws the task of the guess.
         cluster.getTarget("fan-out").behaviour = (run, evidence) -> {
             if (run.experiment().equals(guess)) {
-                // Meanwhile the plain evidence of the fault-free run ends the guarded search, and withdraws this task.
-                cluster.getWorker(run.host()).getProcess().pause(500);
+                throw TargetException.ofInfrastructure("no port is free");
             }
-            return Breakage.VIOLATION.answer(evidence);
+            return new Evidence(true, null, null, false, false, evidence.spans());
         };
-        long id = cluster.submit(definition.setExperimentDelayMs(100));
+        long id = cluster.submit(definition.setExperimentDelayMs(1_000));
+        Search search = cluster.getCampaign(id).getSearch();
+        Task.Run task = search.getOpenTasks().stream()
+                .map(Task.Run.class::cast)
+                .filter(run -> run.experiment().equals(guess))
+                .findFirst()
+                .orElseThrow();
+        cluster.simulator.runUntil(() -> search.findOpenTask(task.id()) == null, TIMEOUT_MS);
+        TaskReport.Builder report = findCommittedReport(pass -> pass.getResult().hasRan())
+                .setTaskId(task.id())
+                .setRun(SolverCodec.encodeRun(task).toByteString());
 
-        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getSearch().findJudgement(guess) != null, TIMEOUT_MS);
-
+        assertThat(sendReport(toFailure(report))).isEqualTo(Disposition.DISPOSITION_COUNTED);
         assertThat(cluster.getCampaign(id).getWitnesses().findWitness(FailureWitnesses.computeKey(guess)))
                 .isNotNull();
     }
