@@ -28,3 +28,13 @@ coverage gap, which makes the verdict `incomplete`. [docs/proxy.md](../docs/prox
 | `GrpcClient` takes a 200 that is no gRPC for success | Refuted: without `grpc-status`, `GrpcCode.fromPlainResponse` gives `UNKNOWN`. |
 | Latin-1 bytes in a target change | Confirmed: they became U+FFFD. Netty's encoder writes only UTF-8, so they are now percent-encoded. |
 | Chunk extensions and the body of a 205 are dropped | Not changed, and now documented. Extensions belong to one connection, and a 205 must have no body. |
+
+## A pool with a health check
+
+A correct Node.js service with a `pg` pool, one fault, and a window of 6 s. Each row is one campaign.
+
+| connection | `SELECT 1` | verdict |
+| --- | --- | --- |
+| Plain | Every second, or every 5 s | PASS |
+| TLS | None | PASS |
+| TLS | Every second | `incomplete`; PASS with the `ignore` entry that it names |

@@ -43,8 +43,8 @@ final class Remarks {
                         "not covered: calls that bypass the proxies"
                                 + (file.isStateless()
                                         ? ""
-                                        : ", and behaviour that begins only after many requests or much time,"
-                                                + " as with a retry budget. Fault sets ran within a few requests of a start; warm_up_requests moves them later")));
+                                        : ", and behaviour that begins only after many requests or much time."
+                                                + " Fault sets ran within about a hundred requests of a start; warm_up_requests moves them later")));
         if (!outsideResources.isEmpty()) {
             remarks.add(createRemark("outside the services file, so given no faults and not cleared by restarts: "
                     + outsideResources.stream().limit(MAX_LISTED_SERVICE_COUNT).collect(Collectors.joining(", "))));
@@ -53,13 +53,6 @@ final class Remarks {
             remarks.add(createRemark(
                     "expect.command may read the state of other runs, so they run one at a time with whole restarts;"
                             + " put ${run_id} in the request to save that time"));
-        }
-        if (file.expectation().command() != null
-                && !file.keepsStatePerRun()
-                && !file.timing().lateWindow().isZero()) {
-            remarks.add(createRemark(
-                    "late work: expect.command was repeated after each behaviour of a service, but not after each combination of"
-                            + " them; that needs ${run_id} in the request and no 'reset'"));
         }
         if (file.warmUpCount() > 0) {
             remarks.add(createRemark(

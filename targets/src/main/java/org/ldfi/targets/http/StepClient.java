@@ -152,6 +152,7 @@ final class StepClient {
                 if (value == null) {
                     return field.getValue();
                 }
+                Secrets.addSavedValue(field.getKey(), field.getValue().toString(), value);
                 savedValues.put(field.getKey(), value);
             } catch (JacksonException e) {
                 return field.getValue();
