@@ -40,7 +40,7 @@ final class CampaignOptions {
             paramLabel = "KIND",
             split = ",",
             description = "The kinds of fault to inject, 'default' or 'all'. Default: crash,drop-request,drop-response;"
-                    + " for services also crash-during,error.")
+                    + " for services also crash-during,error,crash-mid-response.")
     private List<String> faultKinds = List.of("default");
 
     @Option(
@@ -63,13 +63,14 @@ final class CampaignOptions {
             names = "--search",
             paramLabel = "guarded|inferred|whole-run",
             description =
-                    "whole-run relies on determinism alone, and costs far more. inferred learns lineage from plain traces. Default: guarded if the evidence is structured, and otherwise the cheaper of the others.")
+                    "whole-run relies on determinism alone, and costs far more. inferred learns lineage from the probes of a target that declares promises. Default: guarded if the evidence is structured, and otherwise the cheaper of the others.")
     private SearchOptions.Mode mode = SearchOptions.Mode.GUARDED;
 
     @Option(
             names = "--pack",
             paramLabel = "auto|on|off",
-            description = "Gather lineage for many candidates in one run. Default: auto, when experiments are slow.")
+            description =
+                    "Gather lineage for many candidates in one run. Default: auto, if the workers are few and the target is slow or runs probes.")
     private SearchOptions.Packing packing = SearchOptions.Packing.AUTO;
 
     @Option(

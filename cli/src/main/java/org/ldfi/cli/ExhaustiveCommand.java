@@ -17,7 +17,8 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "exhaustive",
         description = "Run every fault set, without lineage, and print the minimal failing ones.",
-        footer = "%nThis is the oracle for small targets. Its exit codes are those of run.")
+        footer =
+                "%nThis is the oracle for small targets. It exits with 1 if a set fails, and with 3 and no output if a budget ends it.")
 final class ExhaustiveCommand extends Subcommand {
     @Mixin
     private TargetOptions targetOptions;

@@ -36,6 +36,7 @@ import picocli.CommandLine.Option;
         footer = {
             "",
             "The same command resumes an interrupted campaign, also with a larger budget.",
+            "A command or services need the same --output for that, and a version or build_id.",
             "Exit codes: 0 no bug, 1 findings, 2 bad input, 3 incomplete, 4 internal error."
         })
 final class RunCommand extends Subcommand {

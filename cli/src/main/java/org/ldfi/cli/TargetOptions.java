@@ -23,13 +23,13 @@ public final class TargetOptions {
     @Option(
             names = "--target-command",
             paramLabel = "CMD",
-            description = "Instead of MESH: a shell command that speaks the target protocol.")
+            description = "Instead of MESH, without --cluster: a shell command that speaks the target protocol.")
     private @Nullable String command;
 
     @Option(
             names = "--services",
             paramLabel = "FILE",
-            description = "Instead of MESH: a services file, which describes real HTTP services.")
+            description = "Instead of MESH, without --cluster: a services file, which describes real HTTP services.")
     private @Nullable Path servicesFile;
 
     @Option(
@@ -48,7 +48,7 @@ public final class TargetOptions {
             names = "--evidence",
             paramLabel = "structured|plain",
             description =
-                    "What the emulator reports of MESH. plain is only what a proxy would see. Default: structured.")
+                    "What the emulator reports of MESH. plain is only calls and counter accesses. Default: structured.")
     private EvidenceKind evidence = EvidenceKind.STRUCTURED;
 
     @Option(
