@@ -15,6 +15,7 @@ import org.ldfi.targets.http.proxy.Message;
  * @param request the request's target, a space and its body, without UUIDs and the present time. For the client's request, the instances of its steps
  * @param response the response's body, masked in the same way
  * @param responseMessageCount the messages in the response's body, between which a crash can cut it
+ * @param message the request as the proxy received it, or null if this stands for no single request
  */
 record Call(
         String path,
@@ -29,7 +30,39 @@ record Call(
         String request,
         String response,
         int responseMessageCount,
-        List<Call> children) {
+        List<Call> children,
+        @Nullable Message message) {
+
+    Call(
+            String path,
+            String callName,
+            String instance,
+            @Nullable String callerInstance,
+            String result,
+            @Nullable String handlerResult,
+            long startNanos,
+            long endNanos,
+            long handlerEndNanos,
+            String request,
+            String response,
+            int responseMessageCount,
+            List<Call> children) {
+        this(
+                path,
+                callName,
+                instance,
+                callerInstance,
+                result,
+                handlerResult,
+                startNanos,
+                endNanos,
+                handlerEndNanos,
+                request,
+                response,
+                responseMessageCount,
+                children,
+                null);
+    }
 
     static Call of(CallRecord record) {
         Message response = record.response();
@@ -47,7 +80,8 @@ record Call(
                         + MessageMasks.maskBody(record.request().body().toByteArray()),
                 response == null ? "" : MessageMasks.maskBody(response.body().toByteArray()),
                 response == null ? 0 : response.messageCount(),
-                record.children().stream().map(Call::of).toList());
+                record.children().stream().map(Call::of).toList(),
+                record.request());
     }
 
     /** Returns the last segment of the path: the call's name and the attempt's number. */
@@ -79,7 +113,8 @@ record Call(
                 request,
                 response,
                 responseMessageCount,
-                remainingChildren);
+                remainingChildren,
+                message);
     }
 
     String getRequestBody() {

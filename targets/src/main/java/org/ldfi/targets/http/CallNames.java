@@ -7,16 +7,21 @@ import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.targets.http.proxy.TrafficProfile;
 
 /**
@@ -33,6 +38,16 @@ final class CallNames {
 
     /** The name of a plain TCP command or a WebSocket message, which has no generated part. */
     private static final Pattern COMMAND_NAME = Pattern.compile("[^.]+\\.[0-9]+\\.(tcp|ws|http).*");
+
+    private static final Pattern INSTANCE_SUFFIX = Pattern.compile(Pattern.quote(INSTANCE_INFIX) + "[0-9]+");
+    private static final Pattern BODY_SUFFIXES = Pattern.compile("\\.([0-9a-f]{8}|_)(" + RequestFields.SUFFIX + ")*");
+
+    /** All that can be added to a name to tell its racing calls apart. */
+    private static final Pattern RACE_SUFFIXES =
+            Pattern.compile(BODY_SUFFIXES + "|(" + INSTANCE_SUFFIX + "|" + RequestFields.SUFFIX + ")+");
+
+    /** A path segment that is a value, even if no two runs of this process differ in it. */
+    private static final Pattern VALUE_SEGMENT = Pattern.compile("(?!-replica)(.*[0-9].*|_)");
 
     private static final int MIN_OVERLAP_COUNT = 3;
     private static final double MIN_OVERLAP_SHARE = 0.25;
@@ -53,6 +68,8 @@ final class CallNames {
 
     private final Set<String> namesByBody = ConcurrentHashMap.newKeySet();
     private final Set<String> namesByInstance = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> fieldKeysByName = new ConcurrentHashMap<>();
+    private final RequestFields fields = new RequestFields();
     private final Set<String> backgroundCommands = new ConcurrentSkipListSet<>();
     private final Set<String> publishedNames = new HashSet<>();
     /** For each attempt that once was the last of its call: in which runs since then another attempt overlapped it. */
@@ -60,6 +77,8 @@ final class CallNames {
 
     private final AtomicInteger version = new AtomicInteger();
     private @Nullable String changedName;
+    private @Nullable String maskedName;
+    private boolean hasAmbiguousFault;
 
     /** Returns a number that grows whenever names change. Runs of different versions cannot be compared. */
     int getVersion() {
@@ -72,6 +91,93 @@ final class CallNames {
 
     boolean isNamedByInstance(String name) {
         return namesByInstance.contains(name);
+    }
+
+    /** Returns whether the full name of a call that begins with {@code name} depends on its body. */
+    boolean needsBody(String name) {
+        return isNamedByBody(name)
+                || fieldKeysByName.entrySet().stream()
+                        .anyMatch(entry -> entry.getValue().startsWith(RequestFields.BODY_KEY_PREFIX)
+                                && (entry.getKey().equals(name) || isSeparatedFrom(entry.getKey(), name)));
+    }
+
+    /** Returns the key of the {@linkplain RequestFields field} that tells the calls named {@code name} apart, or null. */
+    @Nullable
+    String findFieldKey(String name) {
+        return fieldKeysByName.get(name);
+    }
+
+    /** Returns whether {@code name} is that of one of the racing calls that would otherwise share {@code commonName}. */
+    boolean isSeparatedFrom(String name, String commonName) {
+        return (isNamedByBody(commonName) || isNamedByInstance(commonName) || fieldKeysByName.containsKey(commonName))
+                && hasSuffix(name, commonName, RACE_SUFFIXES);
+    }
+
+    /** Tells racing calls apart by the replicas and fields that the names in {@code faults} state. */
+    synchronized void adoptNames(FaultSet faults) {
+        for (Fault fault : faults.faults()) {
+            for (String attempt : CallAlias.listAttempts(fault)) {
+                INSTANCE_SUFFIX
+                        .matcher(attempt)
+                        .results()
+                        .forEach(suffix -> addName(namesByInstance, attempt.substring(0, suffix.start())));
+                RequestFields.SUFFIX
+                        .matcher(attempt)
+                        .results()
+                        .forEach(suffix -> addFieldKey(attempt.substring(0, suffix.start()), suffix.group(1)));
+            }
+        }
+    }
+
+    /**
+     * Tells some of the {@code calls} of one handler apart by their bodies, if {@code otherName} is their name with a digest, and returns
+     * whether it is. A path can end like a digest, so their bodies must differ.
+     */
+    synchronized boolean adoptBodyDigest(String otherName, List<Call> calls) {
+        for (Map.Entry<String, List<Call>> group : groupByName(calls).entrySet()) {
+            if (hasSuffix(otherName, group.getKey(), BODY_SUFFIXES)
+                    && group.getValue().stream()
+                                    .map(Call::getRequestBody)
+                                    .distinct()
+                                    .count()
+                            > 1) {
+                addName(namesByBody, group.getKey());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns the one name among a handler's {@code callsByRun} that differs from {@code otherName} in the fewest values, and in nothing
+     * else. There is none if a call of any answer has a name that is as near, or if a mask has merged several calls.
+     */
+    synchronized Optional<String> findLocalName(String otherName, List<List<Call>> callsByRun) {
+        String maskedOtherName = applyMasks(otherName);
+        Set<String> callNames =
+                callsByRun.stream().flatMap(List::stream).map(Call::callName).collect(Collectors.toSet());
+        return Stream.concat(callNames.stream(), publishedNames.stream().map(this::applyMasks))
+                .distinct()
+                .filter(name -> differsOnlyInValues(name, maskedOtherName))
+                .collect(Collectors.groupingBy(
+                        name -> countDifferences(name, maskedOtherName), TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .findFirst()
+                .filter(nearestNames -> nearestNames.size() == 1)
+                .map(nearestNames -> nearestNames.get(0))
+                .filter(callNames::contains)
+                .filter(name -> callsByRun.stream().noneMatch(calls -> mayMergeCalls(name, otherName, calls)));
+    }
+
+    /** Records that a fault has the name {@code commonName} of racing calls, so that the answers of the process that named it are invalid. */
+    synchronized void recordAmbiguousFault(String commonName) {
+        changedName = commonName;
+        hasAmbiguousFault = true;
+    }
+
+    synchronized boolean hasAmbiguousFault() {
+        return hasAmbiguousFault;
     }
 
     void recordBypassedInstance(String instance) {
@@ -143,12 +249,29 @@ final class CallNames {
 
     /** Returns a published name that is no longer given, if there is one, and then forgets the published names. */
     synchronized @Nullable String pollChangedName() {
-        String name = changedName;
+        String name = changedName == null ? maskedName : changedName;
         if (name != null) {
             changedName = null;
+            maskedName = null;
             publishedNames.clear();
         }
         return name;
+    }
+
+    /** Keeps a new mask from counting as a change. The faults with the earlier names then go through {@link CallAliases}. */
+    synchronized void clearMaskedName() {
+        maskedName = null;
+    }
+
+    /** Returns whether calls of one name overlap in the handler of {@code parent}, or in one below it. */
+    static boolean hasOverlappingCalls(Call parent) {
+        return groupByName(parent.children()).values().stream()
+                        .filter(calls ->
+                                !COMMAND_NAME.matcher(calls.get(0).callName()).matches())
+                        .anyMatch(calls -> IntStream.range(1, calls.size())
+                                .anyMatch(index -> calls.get(index).startNanos()
+                                        < calls.get(index - 1).endNanos()))
+                || parent.children().stream().anyMatch(CallNames::hasOverlappingCalls);
     }
 
     /** Masks the segments in which two runs of one experiment name a call differently. */
@@ -201,6 +324,12 @@ final class CallNames {
         }
     }
 
+    private void addFieldKey(String name, String key) {
+        if (fieldKeysByName.putIfAbsent(name, key) == null) {
+            recordChange(publishedNames.contains(name) ? name : null);
+        }
+    }
+
     private void learnMasks(List<Call> firstCalls, List<Call> secondCalls) {
         Map<String, Call> secondByName = secondCalls.stream().collect(Collectors.toMap(Call::getName, call -> call));
         List<Call> unmatched = new ArrayList<>(listCallsWithOtherNames(secondCalls, firstCalls));
@@ -220,16 +349,13 @@ final class CallNames {
         // Quick calls can race without overlapping. They then arrive in another order.
         Map<String, List<Call>> secondGroups = groupByName(secondCalls);
         groupByName(firstCalls).forEach((name, calls) -> {
-            List<String> requests = calls.stream().map(Call::getRequestBody).toList();
-            List<String> others = secondGroups.getOrDefault(name, List.of()).stream()
-                    .map(Call::getRequestBody)
-                    .toList();
-            if (!requests.equals(others)
-                    && requests.stream()
-                            .sorted()
-                            .toList()
-                            .equals(others.stream().sorted().toList())) {
+            List<Call> others = secondGroups.getOrDefault(name, List.of());
+            if (RequestFields.isReordered(
+                    calls.stream().map(Call::getRequestBody).toList(),
+                    others.stream().map(Call::getRequestBody).toList())) {
                 addName(namesByBody, name);
+            } else if (!COMMAND_NAME.matcher(name).matches()) {
+                fields.findSwappedKey(name, calls, others).ifPresent(key -> addFieldKey(name, key));
             }
         });
         for (Call call : firstCalls) {
@@ -243,10 +369,11 @@ final class CallNames {
     private void addTemplate(@Nullable List<String> template) {
         if (template != null && !templates.contains(template)) {
             templates.add(template);
-            recordChange(publishedNames.stream()
+            maskedName = publishedNames.stream()
                     .filter(name -> !applyMasks(name).equals(name))
                     .findFirst()
-                    .orElse(null));
+                    .orElse(maskedName);
+            recordChange(null);
         }
     }
 
@@ -282,6 +409,40 @@ final class CallNames {
             }
         }
         return template;
+    }
+
+    private static boolean hasSuffix(String name, String prefix, Pattern suffix) {
+        return name.startsWith(prefix)
+                && suffix.matcher(name.substring(prefix.length())).matches();
+    }
+
+    /** No two runs show that the names belong to one call, so long words in their paths count as different endpoints. */
+    private static boolean differsOnlyInValues(String name, String otherName) {
+        List<String> segments = splitName(name);
+        List<String> others = splitName(otherName);
+        return mergeNames(name, otherName) != null
+                && IntStream.range(0, segments.size())
+                        .filter(index -> !segments.get(index).equals(others.get(index)))
+                        .allMatch(index -> !getKey(segments.get(index)).isEmpty()
+                                || (VALUE_SEGMENT.matcher(segments.get(index)).matches()
+                                        && VALUE_SEGMENT
+                                                .matcher(others.get(index))
+                                                .matches()));
+    }
+
+    /** Returns whether {@code name} masks a value of {@code otherName}, and different requests among {@code calls} have it. */
+    private static boolean mayMergeCalls(String name, String otherName, List<Call> calls) {
+        List<String> segments = splitName(name);
+        List<String> others = splitName(otherName);
+        return IntStream.range(0, segments.size())
+                        .anyMatch(index -> segments.get(index).endsWith(VaryingText.MASK)
+                                && !segments.get(index).equals(others.get(index)))
+                && calls.stream()
+                                .filter(call -> call.callName().equals(name))
+                                .map(Call::request)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     private static long countDifferences(String name, String otherName) {

@@ -44,8 +44,9 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
             List<Instance> replicas = new ArrayList<>();
             for (Addresses addresses : service.instances()) {
                 InetSocketAddress upstream = choosePort(addresses.upstream(), ports);
-                InetSocketAddress address =
-                        service.proxyRules() == null ? upstream : choosePort(addresses.listen(), ports);
+                InetSocketAddress address = service.proxyRules() == null
+                        ? upstream
+                        : chooseProxyPort(file, service, addresses.listen(), ports);
                 replicas.add(new Instance(service, service.formatInstanceName(replicas.size()), address, upstream));
             }
             addVariables(environment, formatVariablePrefix(service.name()), replicas);
@@ -57,6 +58,15 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
     /** A proxy closes its port during a crash, so its port too must be one that no other process is given. */
     private static InetSocketAddress choosePort(InetSocketAddress address, PortReservations ports) throws IOException {
         return address.getPort() == 0 ? ports.reservePort() : address;
+    }
+
+    /** Callers may choose a replica by a hash of its address, so a resume and a replay must get the ports that the campaign had. */
+    private static InetSocketAddress chooseProxyPort(
+            ServicesFile file, Service service, InetSocketAddress address, PortReservations ports) throws IOException {
+        return address.getPort() == 0 && service.instances().size() > 1
+                ? ports.reserveSeededPort(
+                        file.directory().toAbsolutePath().normalize().toString().hashCode())
+                : choosePort(address, ports);
     }
 
     static String formatVariablePrefix(String serviceName) {

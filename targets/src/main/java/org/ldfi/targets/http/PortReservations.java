@@ -27,6 +27,7 @@ public final class PortReservations implements AutoCloseable {
 
     private final List<DatagramSocket> locks = new ArrayList<>();
     private final Deque<Integer> sparePorts = new ArrayDeque<>();
+    private final Deque<Integer> spareSeededPorts = new ArrayDeque<>();
 
     /** Throws unless a server could listen on {@code address}. */
     public static void checkBindable(InetSocketAddress address) throws IOException {
@@ -46,22 +47,32 @@ public final class PortReservations implements AutoCloseable {
 
     /** Reserves a port for a service or its proxy. */
     synchronized InetSocketAddress reservePort() throws IOException {
-        if (sparePorts.isEmpty()) {
-            int firstPort = reserveRange(FIRST_SERVICE_PORT, 2 * FIRST_SERVICE_PORT - 1, BLOCK_SIZE, BLOCK_SIZE);
-            IntStream.range(firstPort, firstPort + BLOCK_SIZE).forEach(sparePorts::add);
+        return takePort(sparePorts, ThreadLocalRandom.current().nextInt());
+    }
+
+    /** As {@link #reservePort}, but each instance gives the same sequence of ports for one {@code seed}, as far as they are free. */
+    synchronized InetSocketAddress reserveSeededPort(int seed) throws IOException {
+        return takePort(spareSeededPorts, seed);
+    }
+
+    private InetSocketAddress takePort(Deque<Integer> ports, int seed) throws IOException {
+        if (ports.isEmpty()) {
+            int firstPort = reserveRange(FIRST_SERVICE_PORT, 2 * FIRST_SERVICE_PORT - 1, BLOCK_SIZE, BLOCK_SIZE, seed);
+            IntStream.range(firstPort, firstPort + BLOCK_SIZE).forEach(ports::add);
         }
-        return toAddress(sparePorts.remove());
+        return toAddress(ports.remove());
     }
 
     /** Reserves {@code portCount} consecutive ports from {@code minPort} to {@code maxPort}, and returns the first. */
     public synchronized int reservePorts(int minPort, int maxPort, int portCount) throws IOException {
-        return reserveRange(minPort, maxPort, portCount, 1);
+        return reserveRange(
+                minPort, maxPort, portCount, 1, ThreadLocalRandom.current().nextInt());
     }
 
     /** The range starts at a multiple of {@code blockSize} above {@code minPort}, and has one lock for each block. */
-    private int reserveRange(int minPort, int maxPort, int portCount, int blockSize) throws IOException {
+    private int reserveRange(int minPort, int maxPort, int portCount, int blockSize, int seed) throws IOException {
         int candidateCount = (maxPort - minPort - portCount + 1) / blockSize + 1;
-        int offset = ThreadLocalRandom.current().nextInt(candidateCount);
+        int offset = Math.floorMod(seed, candidateCount);
         for (int index = 0; index < candidateCount; index++) {
             int firstPort = minPort + (offset + index) % candidateCount * blockSize;
             if (tryLockPorts(firstPort, portCount, blockSize)) {

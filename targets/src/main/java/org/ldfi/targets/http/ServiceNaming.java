@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -97,7 +98,7 @@ final class ServiceNaming implements CallNaming {
 
     @Override
     public boolean isNamedByBody(String method, String target) {
-        return isNamedByBody || names.isNamedByBody(formatBaseName(method, target));
+        return isNamedByBody || names.needsBody(formatBaseName(method, target));
     }
 
     /** Returns {@code SERVICE.METHOD.PATH}, such as {@code billing.post.charges}, without the parts that vary. */
@@ -110,6 +111,17 @@ final class ServiceNaming implements CallNaming {
                     + instance.name().substring(instance.name().lastIndexOf('.') + 1);
         }
         return formatCommandName(name, body);
+    }
+
+    @Override
+    public String formatCallName(HttpRequest request, byte[] body) {
+        String name = formatCallName(request.method().name(), request.uri(), body);
+        for (String key = names.findFieldKey(name); key != null; key = names.findFieldKey(name)) {
+            name = names.applyMasks(name
+                    + RequestFields.formatSuffix(
+                            key, RequestFields.extractFields(request.uri(), request.headers(), body)));
+        }
+        return name;
     }
 
     @Override

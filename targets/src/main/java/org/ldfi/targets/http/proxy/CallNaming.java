@@ -1,5 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** How the calls to one service are named. The proxy's event loop calls these methods, so they must not block. */
@@ -27,6 +28,11 @@ public interface CallNaming {
      * @param body the first MiB of the request's body if {@link #isNamedByBody}, and otherwise empty
      */
     String formatCallName(String method, String target, byte[] body);
+
+    /** As {@link #formatCallName(String, String, byte[])}, but headers can also tell racing calls apart. */
+    default String formatCallName(HttpRequest request, byte[] body) {
+        return formatCallName(request.method().name(), request.uri(), body);
+    }
 
     /** Returns the name of a command, which is {@code callName} unless such commands race and {@code words} must tell them apart. */
     default String formatCommandName(String callName, byte[] words) {

@@ -280,8 +280,7 @@ public final class RunRegistry {
      * @param body the start of the body, for a call that is named by it
      */
     synchronized Decision decideRequest(ProxyServer.Route route, Channel caller, HttpRequest request, byte[] body) {
-        Supplier<String> callName =
-                () -> route.naming().formatCallName(request.method().name(), request.uri(), body);
+        Supplier<String> callName = () -> route.naming().formatCallName(request, body);
         List<TraceContext> contexts = TraceContext.parseAll(request.headers());
         for (TraceContext context : contexts) {
             Run run = runsByKey.get(context.getKey());
