@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.ServicesFile.ProxyRules;
 import org.ldfi.targets.http.proxy.CallNaming;
+import org.ldfi.targets.http.proxy.Secrets;
 import org.ldfi.targets.http.proxy.TrafficProfile;
 
 /** Names the calls to one instance, by the rules of the services file and by what {@link CallNames} has learned. */
@@ -77,7 +78,9 @@ final class ServiceNaming implements CallNaming {
         }
         if (!method.isEmpty()) {
             PathGlob glob = findGlob(ignoredPaths, target);
-            names.recordIgnoredCall(instance.service().name(), glob == null ? target.split("\\?", 2)[0] : glob.text());
+            names.recordIgnoredCall(
+                    instance.service().name(),
+                    glob == null ? Secrets.maskCredentials(target.split("\\?", 2)[0]) : glob.text());
         }
     }
 
@@ -139,13 +142,19 @@ final class ServiceNaming implements CallNaming {
     private String formatBaseName(String method, String target) {
         PathGlob route = findGlob(routes, target);
         String path = route == null
-                ? VaryingText.maskText(UUID_PARAMETER.matcher(target).replaceAll(""))
+                ? VaryingText.maskText(
+                        maskCredentials(UUID_PARAMETER.matcher(target).replaceAll("")))
                 : route.text();
         String callName = SEPARATORS
                 .matcher(instance.service().name() + "/" + method.toLowerCase(Locale.ROOT) + "/" + path)
                 .replaceAll(".");
         String trimmed = callName.endsWith(".") ? callName.substring(0, callName.length() - 1) : callName;
         return names.applyMasks(UNSAFE_CHARACTER.matcher(trimmed).replaceAll(VaryingText.MASK));
+    }
+
+    /** A credential keeps its dots, so that its call has the name that masks for a generated value would give. */
+    private static String maskCredentials(String target) {
+        return Secrets.maskCredentials(target, value -> value.replaceAll("[^.]+", VaryingText.MASK));
     }
 
     private static @Nullable PathGlob findGlob(List<PathGlob> globs, String target) {
