@@ -1,0 +1,5 @@
+# Services' logs stay after SIGKILL
+
+- **Suspected by** an independent model tester: `ldfi-services-*` stays in the temporary directory, with unmasked logs.
+- **Result:** It does stay, but no other user can read it. After SIGKILL under umask 000 its mode was 0700, which `Files.createTempDirectory` sets.
+- **Not changed:** Services write to these files themselves, since a pipe would end a daemon when its start command exits. So ldfi masks what it reads from them.
