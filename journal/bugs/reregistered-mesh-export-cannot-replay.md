@@ -5,4 +5,4 @@
 - **Cause:** The cluster logs only the digest, and a registration overwrote the text.
 - **Fix:** `register-target` keeps a copy of each version in `targets/versions`. Putting the mesh into the campaign would have changed the identity of stored campaigns.
 - **Test:** `ClusterCampaignIT.findingsOfARegisteredMeshReplayAfterANewerOneHasItsName`.
-- **Cost:** The copies are never deleted. A registration that an earlier release wrote, or that was copied by hand, has none.
+- **Cost:** The copies are never deleted.

@@ -31,12 +31,18 @@ public record TargetRegistry(ClusterDirectory directory) {
 
     public void registerTarget(String name, TargetSpec spec) throws IOException {
         Path file = getFile(name);
-        Path copy = getCopy(name, spec.computeDigest());
-        Files.createDirectories(Objects.requireNonNull(copy.getParent()));
-        Registration registration =
-                new Registration(FORMAT_VERSION, JsonMapper.shared().readTree(spec.toJson()));
-        ConfigFiles.write(copy, registration);
-        ConfigFiles.write(file, registration);
+        // A registration that was copied by hand, or written before release 0.4.0, has no copy yet.
+        TargetSpec previous = findValidSpec(name).orElse(null);
+        if (previous != null) {
+            writeSpec(getCopy(name, previous.computeDigest()), previous);
+        }
+        writeSpec(getCopy(name, spec.computeDigest()), spec);
+        writeSpec(file, spec);
+    }
+
+    private static void writeSpec(Path file, TargetSpec spec) throws IOException {
+        Files.createDirectories(Objects.requireNonNull(file.getParent()));
+        ConfigFiles.write(file, new Registration(FORMAT_VERSION, JsonMapper.shared().readTree(spec.toJson())));
     }
 
     public Optional<TargetSpec> findSpec(String name) {
@@ -88,10 +94,14 @@ public record TargetRegistry(ClusterDirectory directory) {
     }
 
     private boolean isValidCommand(String name) {
+        return findValidSpec(name).filter(TargetSpec.Command.class::isInstance).isPresent();
+    }
+
+    private Optional<TargetSpec> findValidSpec(String name) {
         try {
-            return findSpec(name).filter(TargetSpec.Command.class::isInstance).isPresent();
+            return findSpec(name);
         } catch (InputException e) {
-            return false;
+            return Optional.empty();
         }
     }
 
