@@ -24,9 +24,9 @@ import org.ldfi.files.SyncedFiles;
 
 /** A restore is refused, or stays without effect, wherever it would discard more than it announces. */
 class RestoreGuardsIT {
-    private static final Path OLD_BACKUP = Path.of("cli/src/test/resources/org/ldfi/cluster/backup-v1.bin");
+    static final Path OLD_BACKUP = Path.of("cli/src/test/resources/org/ldfi/cluster/backup-v1.bin");
     private static final String NAME = "coordinator-0";
-    private static final Epoch EPOCH =
+    static final Epoch EPOCH =
             Epochs.createSuccessor(List.of()).setStart(LogPositions.EMPTY).build();
 
     @TempDir

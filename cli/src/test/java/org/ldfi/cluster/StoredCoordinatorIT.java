@@ -80,7 +80,7 @@ class StoredCoordinatorIT {
         }
     }
 
-    private static void installFixture(TestCluster cluster, FileSystem fixture, String shutdown) throws IOException {
+    static void installFixture(TestCluster cluster, FileSystem fixture, String shutdown) throws IOException {
         cluster.runClusterCommand("init", "--coordinators", 1, "--workers", 0).assertExitCode(ExitCode.OK);
         Path configFile = cluster.getRoot().resolve("cluster.json");
         ObjectNode config = parseObject(Files.readString(configFile)).without("checksum");

@@ -24,7 +24,7 @@ import org.ldfi.report.store.FindingRecord;
 @Timeout(240)
 class DistinctDefectsTest {
     /** An optional call can spend the retry budget of the payment. */
-    private static final String BUDGET_TARGET = """
+    static final String BUDGET_TARGET = """
             from ldfi_plain import Promises, serve_handlers
 
             def call_with_budget(context, service):

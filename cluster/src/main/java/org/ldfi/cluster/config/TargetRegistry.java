@@ -42,7 +42,8 @@ public record TargetRegistry(ClusterDirectory directory) {
 
     private static void writeSpec(Path file, TargetSpec spec) throws IOException {
         Files.createDirectories(Objects.requireNonNull(file.getParent()));
-        ConfigFiles.write(file, new Registration(FORMAT_VERSION, JsonMapper.shared().readTree(spec.toJson())));
+        ConfigFiles.write(
+                file, new Registration(FORMAT_VERSION, JsonMapper.shared().readTree(spec.toJson())));
     }
 
     public Optional<TargetSpec> findSpec(String name) {

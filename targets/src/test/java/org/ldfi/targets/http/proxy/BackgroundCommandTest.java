@@ -35,6 +35,13 @@ class BackgroundCommandTest {
             MULTI, GET flags, EXEC   | MULTI, INCR k, EXEC, MULTI, EXEC      | exec@1 incr@1
             """)
     void otherContentIsAnAttempt(String idleCommands, String runCommands, String expectedNames) throws Exception {
+        assertThat(listAttempts(fixture, idleCommands, runCommands))
+                .map(call -> call.path().replace("cache.0.tcp.", ""))
+                .containsExactly(expectedNames == null ? new String[0] : expectedNames.split(" "));
+    }
+
+    static List<CallRecord> listAttempts(ProxyFixture fixture, String idleCommands, String runCommands)
+            throws Exception {
         ProxyFixture.Instance cache = fixture.startInstance("cache.0", Protocol.TCP);
         Socket caller = cache.connectCaller();
         Socket handler = cache.acceptCaller();
@@ -52,10 +59,7 @@ class BackgroundCommandTest {
 
         fixture.beginRun();
         passCommands(caller, handler, runCommands.replace("RUN_ID", fixture.run.getId()));
-
-        assertThat(fixture.endRun().getCalls())
-                .map(call -> call.path().replace("cache.0.tcp.", ""))
-                .containsExactly(expectedNames == null ? new String[0] : expectedNames.split(" "));
+        return fixture.endRun().getCalls();
     }
 
     private static void passCommands(Socket caller, Socket handler, String commands) throws IOException {

@@ -62,6 +62,11 @@ class CrashedCallerTest {
     private Map<String, String> crashOwner(Socket connection) throws IOException {
         fixture.registry.setCallerLookup(
                 (instance, serverPort, callerPort, proxyPort) -> callerPort == connection.getLocalPort());
+        return crashInstance(fixture);
+    }
+
+    /** Begins a run in which {@code orders.0} crashes, and returns the headers that its handler got. */
+    static Map<String, String> crashInstance(ProxyFixture fixture) throws IOException {
         ProxyFixture.Instance orders = fixture.startInstance("orders.0", Protocol.HTTP);
         fixture.beginRun("crash-during:orders.place@1");
         Socket caller = orders.connectCaller();

@@ -1,0 +1,152 @@
+package org.ldfi.cli.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.ExpectedFailure;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.cluster.TestCluster;
+import org.ldfi.report.store.FindingRecord;
+
+/** The README's known issues of findings, baselines and output directories. */
+@Timeout(240)
+class ReportKnownIssuesTest {
+    private Campaigns campaigns;
+
+    @BeforeEach
+    void createCampaigns(@TempDir Path root) {
+        campaigns = new Campaigns(root);
+    }
+
+    @Test
+    @ExpectedFailure
+    void changedResultOfAnEarlierFormatIsRefused() throws IOException {
+        Path output = campaigns.root().resolve("out");
+        TestCluster.copyTree(Path.of("cli/src/test/resources/org/ldfi/cli/campaign-v3"), output);
+        Path result = output.resolve("result.json");
+        Files.writeString(result, Files.readString(result).replaceAll("(\"(max_faults|complete_up_to)\":) 2", "$1 3"));
+
+        CommandResult.runLdfi("report", output).assertRefused("damaged");
+    }
+
+    @Test
+    @ExpectedFailure
+    void unchangedDefectWhoseRerunMissesItsFaultsFailsTheBuild() {
+        String mesh = """
+                version: 1
+                entry: {call: gateway.play, attempts: 3, timeout_ms: 900}
+                requests: [{device: %s}]
+                services:
+                  drm: {replicas: %d, endpoints: {get: {}}}
+                  gateway:
+                    replicas: 3
+                    endpoints: {play: {steps: [{call: drm.get, when: {attribute: device, in: [tv]}, attempts: 2, timeout_ms: 50}]}}
+                """;
+        Run monday = campaigns.runMesh("monday", mesh.formatted("tv", 2), "--max-faults=2");
+
+        Run tuesday =
+                campaigns.runMesh("tuesday", mesh.formatted("phone", 5), "--max-faults=2", "--baseline", monday.path());
+
+        assertThat(tuesday.invocation().exitCode())
+                .as(tuesday.invocation().out())
+                .isIn(ExitCode.FINDINGS, ExitCode.INCOMPLETE);
+    }
+
+    @Test
+    @ExpectedFailure
+    void anotherResultAfterTheSameFailedCallHasAnotherId() {
+        String program = """
+                from ldfi_plain import serve_handlers
+
+                def run_client(context):
+                    return "pass" if context.call_instance("pay", "bank.0", 50) == "ok" else "%s"
+
+                serve_handlers({"client": run_client, "bank": lambda context: "ok"})
+                """;
+
+        assertThat(listFindingIds("wrong", program.formatted("shipped without payment"), "whole-run"))
+                .doesNotContainAnyElementsOf(
+                        listFindingIds("clean", program.formatted("payment refused"), "whole-run"));
+    }
+
+    @Test
+    @ExpectedFailure
+    void finalCheckNamesADoubleChargeInAFailedRequest() {
+        String program = """
+                from ldfi_plain import Promises, serve_handlers
+
+                def run_client(context):
+                    if context.call_instance("pay", "bank.0", 50) == "ok":
+                        return "pass"
+                    context.call_instance("retry", "bank.1", 50)
+                    return "not paid"
+
+                def check_counts(counts):
+                    return "charged twice" if counts.has_at_least("charges", 2) else "pass"
+
+                serve_handlers(
+                    {"client": run_client, "bank": lambda context: context.add_to_counter("add", "charges") or "ok"},
+                    promises=Promises(state=["charges"], check=check_counts, checked_state=["charges"]),
+                )
+                """;
+
+        assertThat(listFindings("out", program, "whole-run"))
+                .map(FindingRecord::reason)
+                .anyMatch(reason -> reason.contains("charged twice"));
+    }
+
+    @Test
+    @ExpectedFailure
+    void causeThatOnlyTheInferredSearchSeesHasOneIdInBothSearches() {
+        String program =
+                DistinctDefectsTest.BUDGET_TARGET.replace("LAST_STEP", "context.call_instance('log', 'log.0', 20)");
+
+        assertThat(listFindingIds("whole-run", program, "whole-run"))
+                .isEqualTo(listFindingIds("inferred", program, "inferred"));
+    }
+
+    @Test
+    @ExpectedFailure
+    void maxDurationInterruptsTheReadingOfAnInputFile() throws Exception {
+        Path pipe = campaigns.root().resolve("mesh.yaml");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+
+        // A read of the pipe blocks until this writer closes it.
+        try (RandomAccessFile unused = new RandomAccessFile(pipe.toFile(), "rw")) {
+            try {
+                assertThat(CompletableFuture.supplyAsync(
+                                () -> campaigns.run("out", pipe, "--max-duration=1s"),
+                                task -> new Thread(task).start()))
+                        .succeedsWithin(Duration.ofSeconds(3));
+            } finally {
+                Files.delete(pipe);
+            }
+        }
+    }
+
+    private List<String> listFindingIds(String name, String program, String search) {
+        return listFindings(name, program, search).stream()
+                .map(FindingRecord::id)
+                .toList();
+    }
+
+    private List<FindingRecord> listFindings(String name, String program, String search) {
+        String command = "PYTHONPATH=examples/targets python3 -B " + campaigns.writeFile(name + ".py", program);
+        return campaigns
+                .run(name, "--target-command", command, "--max-faults=2", "--search", search)
+                .readResult()
+                .findings();
+    }
+}
