@@ -220,6 +220,10 @@ final class ExperimentJudge {
         if (!bed.settleTimes.hasPassed(subset)) {
             // The call may be late work that only another worker has seen.
             judgeExperiment(subset, true);
+            trial.checkCurrent();
+            if (!bed.settleTimes.hasPassed(subset)) {
+                return false;
+            }
         }
         Reach reach = findReach(trial, otherFaults);
         if (isRefusal(fault) && trial.knowledge().routing.isRandomFallback(fault.getRealService())) {

@@ -39,7 +39,7 @@ final class SystemCopy implements AutoCloseable {
 
     private final AtomicBoolean hasStarted = new AtomicBoolean();
     private final AtomicBoolean isClosed = new AtomicBoolean();
-    private DirectoryState scratchAtStart = new DirectoryState(Map.of());
+    
     private boolean hasProxies;
     private boolean needsPrepare;
     private volatile boolean isHealthy;
@@ -95,7 +95,7 @@ final class SystemCopy implements AutoCloseable {
                 return restartSystem();
             }
             readyNanos = System.nanoTime();
-            scratchAtStart = readScratch();
+            
             isUnused = true;
         }
         return collectNames(restarted);
@@ -116,7 +116,7 @@ final class SystemCopy implements AutoCloseable {
                 || instances.stream().anyMatch(instance -> !processes.isRunning(instance))
                 || file.services().stream()
                         .anyMatch(service -> service.isOpaque() && !service.isStateless() && file.canRestart(service))
-                || !readScratch().equals(scratchAtStart)) {
+                || !readScratch().isEmpty()) {
             return restartSystem();
         }
         isHealthy = false;
@@ -124,7 +124,7 @@ final class SystemCopy implements AutoCloseable {
         processes.stopInstances(instances);
         processes.awaitClosedPorts(instances);
         startInstances(instances, false);
-        scratchAtStart = readScratch();
+        
         return collectNames(instances);
     }
 
