@@ -74,7 +74,7 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
         try (LoggedProcess check = LoggedProcess.start("expect", builder, logFile)) {
             int exitCode = check.awaitExit(timeout).orElse(-1);
             String lastLine = VaryingText.maskText(
-                    check.readLogEnd().lines().reduce("the check command failed", (previous, line) -> line));
+                    check.readRedactedLogEnd().lines().reduce("the check command failed", (previous, line) -> line));
             String remedy = "make 'expect.command' exit with 0 for a pass and 1 for a violation";
             return switch (exitCode) {
                 case 0 -> null;

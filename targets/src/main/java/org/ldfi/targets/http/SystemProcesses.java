@@ -259,7 +259,7 @@ final class SystemProcesses implements AutoCloseable {
         StringBuilder text = new StringBuilder();
         int logCount = 0;
         for (LoggedProcess process : processesByLabel.values()) {
-            List<String> lines = process.readLogEnd().lines().toList();
+            List<String> lines = process.readRedactedLogEnd().lines().toList();
             if (!lines.isEmpty() && logCount++ < MAX_LOG_COUNT) {
                 lines.subList(Math.max(0, lines.size() - MAX_LOG_LINE_COUNT), lines.size())
                         .forEach(line -> text.append("\n  " + process.label() + " | " + line));
