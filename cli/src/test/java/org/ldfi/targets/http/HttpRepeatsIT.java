@@ -190,7 +190,10 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         TargetFactory factory = services.createFactory("path: /", "late_window_ms: 300\nrepeats: 1");
         runExperiment(factory);
 
-        assertThat(runExperiment(factory, "error:a.post.x@1").notes().remarks())
+        Evidence evidence = runExperiment(factory, "error:a.post.x@1");
+
+        assertThat(judgeEvidence(evidence, "error:a.post.x@1")).isEqualTo(Outcome.MISSING_EVIDENCE);
+        assertThat(evidence.notes().remarks())
                 .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX + "the call a.post.x came after"));
     }
 

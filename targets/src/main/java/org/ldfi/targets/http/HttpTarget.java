@@ -62,7 +62,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             if (!isPolled) {
                 reportInvalidation();
             }
-            return completeEvidence(experiment, evidence, isPolled ? listGaps() : listNotices(experiment::equals));
+            return completeEvidence(evidence, isPolled ? listGaps() : listNotices(experiment::equals));
         });
     }
 
@@ -85,7 +85,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     @Override
     public Evidence runExploratory(Experiment experiment) throws TargetException {
-        return performAction(() -> completeEvidence(experiment, judge.exploreExperiment(experiment), List.of()));
+        return performAction(() -> completeEvidence(judge.exploreExperiment(experiment), List.of()));
     }
 
     @Override
@@ -157,12 +157,13 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     }
 
     /** Adds the build's id and {@code notices}. The id is read after each answer, which shows a deployment during it. */
-    private Evidence completeEvidence(Experiment experiment, Evidence evidence, List<String> notices)
+    private Evidence completeEvidence(Evidence evidence, List<String> notices)
             throws TargetException, IOException, InterruptedException {
         String buildId = bed.file.buildId() == null
                 ? null
                 : bed.withLease(
-                        LeaseKind.SHARED, lease -> lease.copy().getProcesses().readBuildId());
+                        bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.CONTROL,
+                        lease -> lease.copy().getProcesses().readBuildId());
         RunNotes notes = Objects.requireNonNull(evidence.notes());
         List<RunNotes.Remark> remarks = Stream.concat(
                         notes.remarks().stream(), notices.stream().map(Remarks::createRemark))

@@ -127,6 +127,7 @@ final class RunExecutor {
         try {
             try {
                 copy.getProcesses().runCommand("reset", file.commands().reset());
+                settleTimes.pollStaleCall(registry);
                 run = registry.beginRun(new RunPlan(faults, lease.isExclusive()));
                 transcript = sendSteps(copy, experiment, run, mode, trial.bed().clock);
                 if (mode == RunMode.HELD && transcript.failure() == null) {
@@ -144,6 +145,13 @@ final class RunExecutor {
             checkProtocols(copy, transcript.record());
             transcript.record().checkLimits();
             failure = findFailure(lease, transcript, run.getRecord().getUntracedCalls());
+            String staleCall = settleTimes.pollStaleCall(registry);
+            if (failure == null && staleCall != null && faults.size() > 0 && lease.isExclusive()) {
+                failure = new Failure(
+                        null,
+                        UNTRACED_CALL + staleCall + " (it had that of an earlier request)",
+                        "pass each request's own trace context on");
+            }
             runCheck = new Check(copy, experiment, run.getId(), transcript.getLastResponse(), isFirstRequest);
             if (failure == null || failure.equals(transcript.failure())) {
                 // Accepting a failed response must not also accept the state that it leaves.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.RunNotes;
@@ -42,6 +43,7 @@ final class SettleTimes {
     private final Map<String, EndedRun> runsById = new LinkedHashMap<>();
     private final Set<Experiment> heldExperiments = new HashSet<>();
     private final Set<String> endlessCalls = new HashSet<>();
+    private final Map<RunRegistry, String> staleCallsByRegistry = new HashMap<>();
 
     /** The experiments that have passed, each with the names of the calls that its answer is known to cover. */
     private final Map<Experiment, Set<String>> callNamesByPass = new HashMap<>();
@@ -98,9 +100,15 @@ final class SettleTimes {
     }
 
     /** Takes account of the calls that have followed the runs of {@code registry}. Only the first call of a run counts. */
-    void pollLateCalls(RunRegistry registry) {
-        registry.pollLateCalls().forEach(this::addLateCall);
+    synchronized void pollLateCalls(RunRegistry registry) {
+        registry.pollLateCalls().forEach(call -> addLateCall(registry, call));
         registry.pollRecoveredRunIds().forEach(this::addRecoveryCall);
+    }
+
+    /** Returns a call that has reached {@code registry} since the last poll with the trace id of a request without faults whose window was over. */
+    synchronized @Nullable String pollStaleCall(RunRegistry registry) {
+        pollLateCalls(registry);
+        return staleCallsByRegistry.remove(registry);
     }
 
     private synchronized void addRecoveryCall(String runId) {
@@ -116,7 +124,7 @@ final class SettleTimes {
         return heldExperiments.contains(experiment);
     }
 
-    private synchronized void addLateCall(LateCall call) {
+    private synchronized void addLateCall(RunRegistry registry, LateCall call) {
         EndedRun run = runsById.remove(call.runId());
         if (run == null || timing.lateWindow().isZero()) {
             return;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -39,7 +38,7 @@ final class SystemCopy implements AutoCloseable {
 
     private final AtomicBoolean hasStarted = new AtomicBoolean();
     private final AtomicBoolean isClosed = new AtomicBoolean();
-    
+
     private boolean hasProxies;
     private boolean needsPrepare;
     private volatile boolean isHealthy;
@@ -95,7 +94,7 @@ final class SystemCopy implements AutoCloseable {
                 return restartSystem();
             }
             readyNanos = System.nanoTime();
-            
+
             isUnused = true;
         }
         return collectNames(restarted);
@@ -124,7 +123,7 @@ final class SystemCopy implements AutoCloseable {
         processes.stopInstances(instances);
         processes.awaitClosedPorts(instances);
         startInstances(instances, false);
-        
+
         return collectNames(instances);
     }
 
