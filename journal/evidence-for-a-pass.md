@@ -31,7 +31,8 @@ Behaviours, the table of watches, the repeats before the verdict and the journal
 ## What remains
 
 - A shared window runs on used processes. Late work that only a new process does, with the same calls as a used one, is seen only if the run is the first of its group. Later runs
-  of a group can also cancel the late work of earlier ones. With as many copies as watches, none is shared.
+  of a group can also cancel the late work of earlier ones. So the first request of each single fault has a window to itself. Larger sets do not: on one copy, 450 pairs
+  would take over four hours. With as many copies as watches, none is shared.
 - What shows in a shared window and in no run alone is named in the verdict, and is no finding. It may be rare, and not the effect of several sets.
 - Failures are remembered by the process that saw them. If it ends before its answer, the set starts anew elsewhere.
 

@@ -2,8 +2,8 @@
 
 - **Found by:** an independent model tester.
 - **Symptom:** A retry ran on a timer that the first request had started.
-- **Cause:** A late call was discarded if its delay exceeded the window.
-- **Fix:** Such a call is a coverage gap, which names both remedies. If its trace is that of a request without faults, the run during which it came lacks
-  evidence.
-- **Test:** `HttpRepeatsIT.aCallAfterTheWindowOfItsRunIsACoverageGap`.
-- **Cost:** Only the first late call of a run counts, so services that never restart are covered only if that call is after the window.
+- **Cause:** A late call was discarded if its delay exceeded the window, or if it was not the first of its run.
+- **Fix:** A call after the window is a coverage gap. If either kind has the trace id of a request without faults, the run during which it came lacks evidence.
+- **Test:** `HttpRepeatsIT.aCallAfterTheWindowOfItsRunIsACoverageGap` and `aRetryWithTheContextOfAnEarlierRequestIsMissingEvidenceAlsoWithinItsWindow`.
+- **Cost:** Such a call first passes for late work, and lengthens the runs up to the window. Runs that share a copy (`concurrency`) cannot tell whose call it is, and are
+  repeated alone.

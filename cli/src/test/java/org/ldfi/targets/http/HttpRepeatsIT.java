@@ -176,8 +176,8 @@ class HttpRepeatsIT extends HttpTargetTestBase {
                 .contains("a.post.late@1=200");
     }
 
-    @Test
-    void aCallAfterTheWindowOfItsRunIsACoverageGap() throws Exception {
+    /** The entry service retries with the trace context of its first request. */
+    private void addServicesWithStaleContext() throws IOException {
         AtomicReference<Call> firstCall = new AtomicReference<>();
         services.addService("entry", "", call -> {
             firstCall.compareAndSet(null, call);
@@ -187,6 +187,21 @@ class HttpRepeatsIT extends HttpTargetTestBase {
             return 200;
         });
         services.addService("a", "", call -> 200);
+    }
+
+    @Test
+    void aRetryWithTheContextOfAnEarlierRequestIsMissingEvidenceAlsoWithinItsWindow() throws Exception {
+        addServicesWithStaleContext();
+
+        Evidence evidence = runExperiment(
+                services.createFactory("path: /", "late_window_ms: 3000\nrepeats: 1"), "error:a.post.x@1");
+
+        assertThat(evidence.reason()).endsWith("a.post.x (it had that of an earlier request)");
+    }
+
+    @Test
+    void aCallAfterTheWindowOfItsRunIsACoverageGap() throws Exception {
+        addServicesWithStaleContext();
         TargetFactory factory = services.createFactory("path: /", "late_window_ms: 300\nrepeats: 1");
         runExperiment(factory);
 

@@ -10,16 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -148,6 +146,32 @@ class PassEvidenceIT extends CampaignTestBase {
     }
 
     @Test
+    void theLateWorkOfAFirstRequestIsSeenForEachOfSeveralConcurrentSingleFaults() throws Exception {
+        assertConcurrentViolations("cold_late_violation", ERROR);
+    }
+
+    /** Only the first run of a shared window is on new processes. */
+    @Test
+    @ExpectedFailure(isIntermittent = true)
+    void theLateWorkOfAFirstRequestIsSeenForEachOfSeveralConcurrentPairs() throws Exception {
+        assertConcurrentViolations("cold_late_violation --pair", ERROR, "error:backup.get.item@1");
+    }
+
+    private void assertConcurrentViolations(String role, String... faults) throws Exception {
+        List<Outcome> outcomes = new CopyOnWriteArrayList<>();
+        try (TargetFactory factory = createFactory(formatFile(role, ONE_RUN + KEYED_CHECK));
+                TaskGroup tasks = new TaskGroup()) {
+            for (String plan : List.of("a", "b", "c")) {
+                tasks.submitTask(
+                        () -> outcomes.add(judgePlan(factory, plan, faults).outcome()));
+            }
+            tasks.awaitTasks();
+        }
+
+        assertThat(outcomes).hasSize(3).containsOnly(Outcome.VIOLATION);
+    }
+
+    @Test
     void aServiceThatAnswersAlikeIsRestartedToo() throws Exception {
         String text = formatFile("changed_header", ONE_RUN).replace("late_window_ms: 2000", "late_window_ms: 0");
 
@@ -229,16 +253,14 @@ class PassEvidenceIT extends CampaignTestBase {
                                 + "reset: 'mkdir %s || touch %1$s.overlaps; sleep 0.3; rm -rf %1$s'"
                                         .formatted(runsFile))
                 .replace("late_window_ms: 2000", "late_window_ms: 0");
-        Callable<Judgement> worker = () -> judgeFaults(text, ERROR);
-        ExecutorService executor = Executors.newCachedThreadPool();
-        try {
-            for (Future<Judgement> judgement : executor.invokeAll(List.of(worker, worker))) {
-                assertThat(judgement.get().outcome()).isEqualTo(Outcome.PASS);
-            }
-        } finally {
-            executor.shutdownNow();
+        List<Outcome> outcomes = new CopyOnWriteArrayList<>();
+        try (TaskGroup workers = new TaskGroup()) {
+            workers.submitTask(() -> outcomes.add(judgeFaults(text, ERROR).outcome()));
+            workers.submitTask(() -> outcomes.add(judgeFaults(text, ERROR).outcome()));
+            workers.awaitTasks();
         }
 
+        assertThat(outcomes).containsExactly(Outcome.PASS, Outcome.PASS);
         assertThat(directory.resolve("runs.overlaps")).doesNotExist();
     }
 

@@ -75,6 +75,19 @@ def serve_late_violation(request: Request) -> int:
     return 200
 
 
+def serve_cold_late_violation(request: Request) -> int:
+    """Violates the check later if the first request's call fails; with --pair, only if its fallback fails too."""
+    is_first_request = next(counter) == 0
+    if call_store(request):
+        return 200
+    with suppress(OSError):
+        if "--pair" in sys.argv:
+            return call(os.environ["BACKUP_URL"] + "/item", request.context)
+    if is_first_request:
+        threading.Timer(LATE_SECONDS, mark_violation, [request.query.split("_")[0]]).start()
+    return 200
+
+
 def serve_late_repair(request: Request) -> int:
     if not call_store(request):
         path = SCRATCH_DIRECTORY / request.query.split("_")[0]

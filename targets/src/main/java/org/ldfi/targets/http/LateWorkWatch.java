@@ -229,9 +229,15 @@ final class LateWorkWatch {
                 "its waits for late work kept being void, or its faults did not fire in them");
     }
 
-    /** Runs share a window if the check still sees each of them after the others, and however late it is repeated. */
+    /**
+     * Runs share a window if the check still sees each of them after the others, and however late it is repeated. A new process may do
+     * other late work than a used one, and a later request may cancel it, so each single fault also has one window to itself.
+     */
     private Placement choosePlacement(Watch watch) {
-        boolean canShare = watch.mode() != RunMode.HELD
+        boolean isFirstRequestOfSingleFault =
+                watch.phase() == 0 && watch.getFaults().size() <= 1 && !bed.file.isStateless();
+        boolean canShare = !isFirstRequestOfSingleFault
+                && watch.mode() != RunMode.HELD
                 && (bed.file.expectation().command() == null || bed.file.keepsStatePerRun())
                 && !bed.executor.checks.mayHaveExpired(
                         watch.trial().experiment(), bed.file.timing().lateWindow());

@@ -146,7 +146,10 @@ final class RunExecutor {
             transcript.record().checkLimits();
             failure = findFailure(lease, transcript, run.getRecord().getUntracedCalls());
             String staleCall = settleTimes.pollStaleCall(registry);
-            if (failure == null && staleCall != null && faults.size() > 0 && lease.isExclusive()) {
+            if (failure == null && staleCall != null && faults.size() > 0) {
+                if (!lease.isExclusive()) {
+                    throw new DisturbedRunException();
+                }
                 failure = new Failure(
                         null,
                         UNTRACED_CALL + staleCall + " (it had that of an earlier request)",

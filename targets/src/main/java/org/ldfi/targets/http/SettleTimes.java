@@ -42,6 +42,7 @@ final class SettleTimes {
 
     private final Map<String, EndedRun> runsById = new LinkedHashMap<>();
     private final Set<Experiment> heldExperiments = new HashSet<>();
+    private final Set<String> lateFaultFreeRunIds = new HashSet<>();
     private final Set<String> endlessCalls = new HashSet<>();
     private final Map<RunRegistry, String> staleCallsByRegistry = new HashMap<>();
 
@@ -105,7 +106,7 @@ final class SettleTimes {
         registry.pollRecoveredRunIds().forEach(this::addRecoveryCall);
     }
 
-    /** Returns a call that has reached {@code registry} since the last poll with the trace id of a request without faults whose window was over. */
+    /** Returns a call that has reached {@code registry} since the last poll with the trace id of a request without faults, after its window or its first late call. */
     synchronized @Nullable String pollStaleCall(RunRegistry registry) {
         pollLateCalls(registry);
         return staleCallsByRegistry.remove(registry);
@@ -126,10 +127,17 @@ final class SettleTimes {
 
     private synchronized void addLateCall(RunRegistry registry, LateCall call) {
         EndedRun run = runsById.remove(call.runId());
+        if (lateFaultFreeRunIds.contains(call.runId())) {
+            staleCallsByRegistry.put(registry, call.callName());
+        }
         if (run == null || timing.lateWindow().isZero()) {
             return;
         }
+        boolean isFaultFree = call.faults().size() == 0 && lateFaultFreeRunIds.add(call.runId());
         if (call.delay().minusNanos(clock.getPausedNanos() - run.pausedNanos()).compareTo(timing.lateWindow()) > 0) {
+            if (isFaultFree) {
+                staleCallsByRegistry.put(registry, call.callName());
+            }
             notices.add(
                     RunNotes.GAP_PREFIX + "the call " + call.callName()
                             + " came after the late_window_ms of its request, and was rejected; raise"
