@@ -181,7 +181,8 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         List<Observation> runs = new ArrayList<>();
         Set<String> strayPaths = new HashSet<>();
         boolean isUniform = true;
-        while (runs.size() < (bed.hasRareCall ? RARE_CALL_RUN_COUNT : countRequiredRuns(runs, isUniform))) {
+        while (runs.size() < (bed.hasRareCall ? RARE_CALL_RUN_COUNT : countRequiredRuns(runs, isUniform))
+                || mayHideRace(runs)) {
             Observation run = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
             if (run.failure() != null && runs.size() >= countRequiredRuns(runs, isUniform)) {
                 bed.failures.addFailure(experiment, run.failure(), "only after " + runs.size() + " earlier requests");
@@ -212,6 +213,12 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                     : run.getShape(true).equals(runs.get(0).getShape(true));
         }
         return runs;
+    }
+
+    /** Calls that overlap get different names only once they have swapped, which should be before an answer uses their name. */
+    private static boolean mayHideRace(List<Observation> runs) {
+        return runs.size() < REPLICATED_RUN_COUNT
+                && runs.stream().anyMatch(run -> run.slowPath() == null && CallNames.hasOverlappingCalls(run.entry()));
     }
 
     /** Returns how many runs show every combination of the positions of the balancers that {@code runs} passed through. */

@@ -100,6 +100,10 @@ final class CopyDriver {
         requestCount++;
         latestRun = bed.executeRun(trial, lease, faults, mode);
         if (faults.size() == 0) {
+            if (latestRun.failure() == null) {
+                // A known call with a new value in its name is no rare call.
+                bed.names.learnMasks(baseline.getLastRun(), latestRun);
+            }
             trial.checkCurrent();
             bed.recordUnusualRun(
                     trial, latestRun, baseline, lease.copy().getRegistry().hasServedFaults());

@@ -100,10 +100,12 @@ final class ExperimentJudge {
 
     private Evidence repeatTrials(Experiment experiment, Judging judging)
             throws TargetException, IOException, InterruptedException {
+        bed.names.adoptNames(experiment.faults());
         for (int count = 0; count < MAX_OUTDATED_COUNT; count++) {
-            Trial trial = Trial.beginTrial(bed, experiment);
+            CallAliases aliases = bed.getKnowledge().aliases;
+            Trial trial = Trial.beginTrial(bed, aliases.resolveExperiment(experiment));
             try {
-                return judging.judge(trial);
+                return aliases.restoreNames(experiment, judging.judge(trial));
             } catch (OutdatedRunException e) {
                 bed.pool.checkOpen();
             } catch (HiddenStateException e) {
@@ -186,17 +188,23 @@ final class ExperimentJudge {
     private Decision confirmDecision(Trial trial, Baseline baseline, Runs runs)
             throws TargetException, IOException, InterruptedException {
         Decision decision = runs.decision();
+        List<Fault> missedFaults = new ArrayList<>();
         for (Fault fault : runs.unfiredFaults()) {
             if (!isUnreachable(trial, fault)) {
-                // A replay, or another worker, has not yet seen the rare call that the fault aims at.
-                if (fault.getLocation().contains("@")) {
-                    bed.extendBaselines(trial, fault.getLocation());
-                }
-                if (bed.isResumed.getAndSet(false)) {
-                    bed.invalidations.invalidateAnswers(fault + " was reached before the interruption, and is not now");
-                }
-                return new Decision(decision.sample(), fault + " did not fire, since no run made its call");
+                learnAlias(trial, fault, baseline, runs);
+                missedFaults.add(fault);
             }
+        }
+        if (!missedFaults.isEmpty()) {
+            Fault fault = missedFaults.get(0);
+            // A replay, or another worker, has not yet seen the rare call that the fault aims at.
+            if (fault.getLocation().contains("@")) {
+                bed.extendBaselines(trial, fault.getLocation());
+            }
+            if (bed.isResumed.getAndSet(false)) {
+                bed.invalidations.invalidateAnswers(fault + " was reached before the interruption, and is not now");
+            }
+            return new Decision(decision.sample(), fault + " did not fire, since no run made its call");
         }
         // Late work also makes a set look flaky, when it meets the next runs.
         LateWorkWatch.LateFailure late = decision.isPass() || decision.flakiness() != null
@@ -208,6 +216,20 @@ final class ExperimentJudge {
         }
         bed.interference.addAnswer(trial.knowledge(), trial.experiment(), decision, null);
         return decision;
+    }
+
+    /** Ends {@code trial} if it proves to have a fault, such as {@code fault}, whose call has another name in this process. */
+    private static void learnAlias(Trial trial, Fault fault, Baseline baseline, Runs runs) throws TargetException {
+        CallAliases aliases = trial.knowledge().aliases;
+        aliases.learnAlias(
+                trial,
+                fault,
+                Stream.concat(baseline.runs().stream(), runs.samples().stream().map(Sample::run))
+                        .toList());
+        trial.checkCurrent();
+        if (!aliases.resolveExperiment(trial.experiment()).equals(trial.experiment())) {
+            throw new OutdatedRunException();
+        }
     }
 
     /**
@@ -286,11 +308,18 @@ final class ExperimentJudge {
             Decision decision = runner.runUntilDecided();
             Fault expectedFault = tally.findUnfiredFault();
             if (expectedFault != null && decision.sample().voidCause() == VoidCause.UNFIRED_FAULT) {
+                // A value in the call's name may have changed since the baseline.
+                bed.names.learnMasks(baseline.getLastRun(), decision.sample().run());
+                trial.checkCurrent();
                 checkHiddenState(expectedFault, decision.sample().run(), baseline);
             }
             List<Fault> unfiredFaults = new ArrayList<>();
-            for (Fault fault : decision.isPass() ? experiment.faults().faults() : List.<Fault>of()) {
-                if (!hasFired(fault, trial, baseline, tally.listSamples(), runner)) {
+            // Passes that contradict only an earlier answer may come from a copy that calls another replica.
+            boolean hasOnlyPasses =
+                    decision.flakiness() != null && tally.listSamples().stream().noneMatch(Sample::hasFailed);
+            for (Fault fault : experiment.faults().faults()) {
+                if ((decision.isPass() || (hasOnlyPasses && fault.kind() == FaultKind.CRASH))
+                        && !hasFired(fault, trial, baseline, tally.listSamples(), runner)) {
                     unfiredFaults.add(fault);
                 }
             }

@@ -62,14 +62,16 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             if (!isPolled) {
                 reportInvalidation();
             }
-            return completeEvidence(evidence, isPolled ? listGaps() : listNotices(experiment::equals));
+            Experiment localExperiment = bed.getKnowledge().aliases.resolveExperiment(experiment);
+            return completeEvidence(evidence, isPolled ? listGaps() : listNotices(localExperiment::equals));
         });
     }
 
     /** Nothing starts the search again, so a discovery that invalidates earlier answers withholds the verdict. */
     private synchronized void reportInvalidation() {
+        bed.names.clearMaskedName();
         String reason = pollReason();
-        if (reason != null && hasAnswered) {
+        if (reason != null && (hasAnswered || bed.names.hasAmbiguousFault())) {
             bed.notices.add(RunNotes.GAP_PREFIX + "earlier results are invalid, because " + reason
                     + "; a campaign without --cluster starts its search again");
         }

@@ -19,6 +19,7 @@ final class Knowledge {
     final int version;
 
     final ReplicaRouting routing = new ReplicaRouting();
+    final CallAliases aliases = new CallAliases();
 
     private final Map<Experiment, BaselineSlot> baselineSlots = new ConcurrentHashMap<>();
     private final Map<Experiment, Reach> reachesByExperiment = new LinkedHashMap<>(16, 0.75f, true);
