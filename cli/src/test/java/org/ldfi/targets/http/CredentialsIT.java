@@ -1,0 +1,75 @@
+package org.ldfi.targets.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Campaigns on the processes of {@code credentials.py}. */
+class CredentialsIT {
+    private static final Path PROGRAM = Path.of("cli/src/test/resources/org/ldfi/targets/http/credentials.py")
+            .toAbsolutePath();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void noCredentialIsStoredOrPrintedAndAMaskedFaultFiresAndReplays() throws IOException {
+        Path file = writeServices("{command: 'body=$(cat); echo \"$body\"; echo \"$body\" | grep -q confirmed'}");
+        Path output = directory.resolve("out");
+
+        CommandResult run = runLdfi(
+                        "run", "--services", file, "--max-faults=1", "--fault-kinds=error", "--output", output)
+                .assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(run.out() + run.err()).doesNotContain("Leaked");
+        try (Stream<Path> paths = Files.walk(output)) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                assertThat(path).content(StandardCharsets.ISO_8859_1).doesNotContain("Leaked");
+            }
+        }
+        assertThat(runLdfi("fault-sets", output).out().lines())
+                .containsExactly("error:store.get.stock._.api_key=_.sku=42@1");
+        String findingId = JsonMapper.shared()
+                .readTree(output.resolve("result.json"))
+                .at("/findings/0/id")
+                .asString();
+        runLdfi("replay", output, findingId).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void logsInASetUpErrorHaveNoCredential() throws IOException {
+        CommandResult result = runLdfi("validate", "--services", writeServices("{body_contains: absent}"));
+
+        assertThat(result.out() + result.err())
+                .contains("/stock/***?api_key=***&sku=42")
+                .doesNotContain("Leaked");
+    }
+
+    private Path writeServices(String expectation) throws IOException {
+        return Files.writeString(
+                Files.createDirectories(directory.resolve("system")).resolve("services.yaml"),
+                """
+                version: 1
+                late_window_ms: 0
+                copies: 1
+                stateless: true
+                services:
+                  front: {start: 'exec python3 -S %s'}
+                  store: {start: 'exec python3 -S %1$s'}
+                request:
+                  - {service: front, path: /login, save: {token: /access_token}}
+                  - {service: front, path: '/checkout/${saved.token}'}
+                expect: %2$s
+                """.formatted(PROGRAM, expectation));
+    }
+}
