@@ -63,7 +63,7 @@ final class WitnessPathMap {
         for (Rule rule : rules) {
             Long2ObjectMap<Entry> entries = entriesByContext.remove(rule);
             if (entries != null) {
-                entries.values().forEach(entry -> visitRule(workspace, entry));
+                entries.values().forEach(entry -> workspace.runSharedWork(() -> visitRule(workspace, entry)));
             }
         }
         proposals.sort(Comparator.comparingInt(proposal -> proposal.witnessPath().cost));

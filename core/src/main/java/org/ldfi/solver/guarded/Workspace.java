@@ -105,8 +105,6 @@ final class Workspace {
     /**
      * Visits the rules whose bounds all jobs share. Each job of a batch starts at another rule, so that the jobs in one
      * process divide the work of filling the cache.
-     *
-     * @throws BoundsTooLargeException if one visit exceeds {@link #MAX_RULE_WORK}
      */
     void visitSharedRules(Job job, BiConsumer<Rule, Site> visitor) {
         if (!sites.isUniform()) {
@@ -120,12 +118,21 @@ final class Workspace {
         for (int index = rules.size() - 1; index >= 0; index--) {
             Rule rule = rules.get((int) ((offset + index) % rules.size()));
             if (scenario.hashDecisions(rule, site, 0) == 0) {
-                WorkMeter meter = scenario.getMeter();
-                if (!meter.runUncounted(() -> meter.runWithinLimit(MAX_RULE_WORK, () -> visitor.accept(rule, site)))) {
-                    throw new BoundsTooLargeException("the work of one rule exceeds " + MAX_RULE_WORK);
-                }
+                runSharedWork(() -> visitor.accept(rule, site));
             }
         }
+    }
+
+    /**
+     * Runs the work on one rule whose result all jobs share.
+     *
+     * @throws BoundsTooLargeException if it exceeds {@link #MAX_RULE_WORK}
+     */
+    void runSharedWork(Runnable work) {
+                WorkMeter meter = scenario.getMeter();
+                if (!meter.runUncounted(() -> meter.runWithinLimit(MAX_RULE_WORK, work))) {
+                    throw new BoundsTooLargeException("the work of one rule exceeds " + MAX_RULE_WORK);
+                }
     }
 
     /** Returns this workspace's search, whose cache lasts from job to job. All indexes of one lineage version are alike. */
