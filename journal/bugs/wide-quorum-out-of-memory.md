@@ -13,4 +13,5 @@ Found by an independent model tester.
 **Cost.** The steps before the limit are wasted.
 
 A quorum of 2,000 was stuck elsewhere: the bounds that jobs share ran with no limit. One rule now gets 50 million units of work, and then listings take over.
-That mesh completes one fault in 64 s on a loaded machine, which is too long for a test.
+That mesh completes one fault in 64 s on a loaded machine. The first limit missed campaigns with `--exclude`, where a nested uncounted evaluation lifted it.
+`AnswerSizeTest` covers that case. The shared bounds that an enumeration computes still have no limit.

@@ -129,10 +129,10 @@ final class Workspace {
      * @throws BoundsTooLargeException if it exceeds {@link #MAX_RULE_WORK}
      */
     void runSharedWork(Runnable work) {
-                WorkMeter meter = scenario.getMeter();
-                if (!meter.runUncounted(() -> meter.runWithinLimit(MAX_RULE_WORK, work))) {
-                    throw new BoundsTooLargeException("the work of one rule exceeds " + MAX_RULE_WORK);
-                }
+        WorkMeter meter = scenario.getMeter();
+        if (!meter.runUncounted(() -> evaluator.runWithinLimit(MAX_RULE_WORK, work))) {
+            throw new BoundsTooLargeException("the work of one rule exceeds " + MAX_RULE_WORK);
+        }
     }
 
     /** Returns this workspace's search, whose cache lasts from job to job. All indexes of one lineage version are alike. */

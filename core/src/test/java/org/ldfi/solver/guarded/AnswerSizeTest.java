@@ -3,14 +3,18 @@ package org.ldfi.solver.guarded;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.differential.TaskExecutor;
 import org.ldfi.differential.TaskQueue;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.meshfile.MeshFile;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchWorker;
@@ -33,9 +37,28 @@ class AnswerSizeTest {
     void jobIsAbandonedBeforeItsProbesExceedTheLimitOfAResult() {
         String calls = IntStream.range(0, 3000).mapToObj(CALL::formatted).collect(joining(", "));
         Mesh mesh = MeshFile.parse(MESH.formatted(calls), "test mesh");
+        runUntilAbandoned(
+                mesh, new OptionsBuilder(mesh.requests(), 1).setWorkerCount(1).build());
+    }
+
+    /** With a filter, the bounds of the quorum are first computed inside those of its caller. */
+    @Test
+    @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void jobIsAbandonedIfTheBoundsOfOneRuleExceedTheirLimit() {
+        String calls = IntStream.range(0, 2000).mapToObj(CALL::formatted).collect(joining(", "));
+        Mesh mesh = MeshFile.parse(
+                MESH.formatted("{race: true, min_success: 1001, parallel: [" + calls + "]}"), "test mesh");
+        FaultFilter filter = new FaultFilter(FaultKind.DEFAULTS, List.of(), List.of("drop-request:*-5@1"));
+        runUntilAbandoned(
+                mesh,
+                new OptionsBuilder(mesh.requests(), 1)
+                        .setFilter(filter)
+                        .setWorkerCount(1)
+                        .build());
+    }
+
+    private static void runUntilAbandoned(Mesh mesh, SearchOptions options) {
         Emulator emulator = new Emulator(mesh);
-        SearchOptions options =
-                new OptionsBuilder(mesh.requests(), 1).setWorkerCount(1).build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
         SearchWorker worker = new SearchWorker(options);
         TaskQueue queue = new TaskQueue();

@@ -14,6 +14,7 @@ import org.ldfi.lineage.graph.RuleCache;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.SharedRuleCache;
 import org.ldfi.lineage.graph.Site;
+import org.ldfi.lineage.graph.WorkMeter;
 
 /**
  * Computes, bottom-up, bounds that cover every run of a rule under the scenario's injected faults plus at most
@@ -53,6 +54,7 @@ public final class BoundEvaluator {
     private @Nullable Rule goalRule;
     private LongPredicate isGoalHypothesis = key -> false;
     private long goalVersion;
+    private long maxBaseWork = Long.MAX_VALUE;
 
     /** @param baseBounds gives, for each budget, the bounds of the rules to which no decision matters */
     public BoundEvaluator(Scenario scenario, IntFunction<SharedRuleCache<Bound[]>> baseBounds) {
@@ -133,11 +135,24 @@ public final class BoundEvaluator {
         return scenario.getForcedTests().getWatchedCounter() != null;
     }
 
+    /** Runs {@code work}, and returns false if it, or the uncounted base bounds of one rule, exceeded {@code maxWork}. */
+    public boolean runWithinLimit(long maxWork, Runnable work) {
+        maxBaseWork = maxWork;
+        try {
+            return scenario.getMeter().runWithinLimit(maxWork, work);
+        } finally {
+            maxBaseWork = Long.MAX_VALUE;
+        }
+    }
+
     private Bound[] getBaseBounds(Rule rule, int budget, SharedRuleCache<Bound[]> shared) {
         Bound[] bounds = shared.get(rule);
         if (bounds == null) {
-            bounds = scenario.getMeter()
-                    .runUncounted(new RuleEvaluation(this, rule, baseSite, 0, budget, null, null)::evaluate);
+            WorkMeter meter = scenario.getMeter();
+            bounds = meter.runUncounted(() -> {
+                meter.setLimit(meter.getCount() + Math.min(maxBaseWork, Long.MAX_VALUE - meter.getCount()));
+                return new RuleEvaluation(this, rule, baseSite, 0, budget, null, null).evaluate();
+            });
             shared.put(rule, bounds);
         }
         return bounds;
