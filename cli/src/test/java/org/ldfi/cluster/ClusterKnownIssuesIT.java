@@ -84,9 +84,10 @@ class ClusterKnownIssuesIT {
         }
 
         try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
-            nodes.startNode(NAME);
             voters.listNames().forEach(nodes::startNode);
             cluster.awaitLeader();
+            // Voters that meet this node before they are active would wait for the operator.
+            nodes.startNode(NAME);
             assertThat(Submissions.listKeys(cluster))
                     .as("campaigns after the restore")
                     .isNotEmpty();
