@@ -1,7 +1,8 @@
 package org.ldfi.model;
 
 /** Invalid user input. The message names the source, line and cause; the exit code is 2. */
-public sealed class InputException extends RuntimeException permits BuildChangedException, LimitExceededException {
+public sealed class InputException extends RuntimeException
+        permits BuildChangedException, InvalidRequestException, LimitExceededException {
     private static final long serialVersionUID = 1L;
 
     public InputException(String message) {
