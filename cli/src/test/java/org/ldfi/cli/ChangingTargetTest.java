@@ -82,6 +82,19 @@ class ChangingTargetTest {
         assertResumesUntilChange("python3 -B " + script, module);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, is damaged", "false, another release"})
+    void aCampaignDoesNotResumeWithADamagedOrMissingPin(boolean isDamaged, String expectedMessage) throws IOException {
+        runCampaign(CORRECT_COMMAND, "--max-experiments=1").assertExitCode(ExitCode.INCOMPLETE);
+        Path pinFile = directory.resolve("output/state/build-pin.json");
+        Files.delete(pinFile);
+        if (isDamaged) {
+            Files.writeString(pinFile, "{");
+        }
+
+        assertThat(runCampaign(CORRECT_COMMAND).err()).contains("Starting the search again", expectedMessage);
+    }
+
     private void assertResumesUntilChange(String command, Path file) throws IOException {
         runCampaign(command, "--max-experiments=1").assertExitCode(ExitCode.INCOMPLETE);
         assertThat(runCampaign(command, "--max-experiments=2")

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.BuildChangedException;
+import org.ldfi.targets.external.Descriptors;
 import org.ldfi.targets.external.ShellCommand;
 
 /**
@@ -59,9 +61,7 @@ public final class BuildWatch {
      * @throws BuildChangedException if the build has changed since the first answer
      */
     public synchronized Map<String, String> checkBuild(boolean isUnversioned) {
-        if (!watchesNamedFiles) {
-            watchNamedFiles();
-        }
+        watchNamedFiles();
         if (isUnversioned && !watchesCode) {
             watchCode();
         }
@@ -86,9 +86,16 @@ public final class BuildWatch {
         return checksums;
     }
 
-    private void watchNamedFiles() {
-        CodeFiles.findNamedPaths(commands).forEach((name, path) -> {
-            if (isInput(path)) {
+    /** Tells inputs from outputs, once. Call it after an answer, while the process that gave it still runs. */
+    public synchronized void watchNamedFiles() {
+        if (watchesNamedFiles) {
+            return;
+        }
+        // Its buffered writes may reach an output file only at the target's exit.
+        Set<Path> openOutputs = Descriptors.listWrittenFiles(
+                ProcessHandle.current().descendants().toList());
+        NamedPaths.findPaths(commands).forEach((name, path) -> {
+            if (isInput(path) && !openOutputs.contains(path)) {
                 namedChecksums.put(
                         name,
                         watchedFiles.computeIfAbsent(path, FileChecksum::new).getValue());
@@ -106,8 +113,8 @@ public final class BuildWatch {
 
     private Collection<Path> findCode() {
         List<Path> roots = new ArrayList<>(codeDirectories);
-        roots.addAll(CodeFiles.findNamedPaths(commands).values());
-        roots.addAll(CodeFiles.findNamedPaths(otherCommands).values());
+        roots.addAll(NamedPaths.findPaths(commands).values());
+        roots.addAll(NamedPaths.findPaths(otherCommands).values());
         return CodeFiles.findCode(roots);
     }
 

@@ -4,26 +4,21 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.ldfi.targets.external.ShellCommand;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the files that commands name, and the code and configuration that they may load. */
+/** Finds the code and configuration that programs may load. */
 final class CodeFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(CodeFiles.class);
 
@@ -32,12 +27,6 @@ final class CodeFiles {
                     + "|class|java|kt|scala|go|rs|rb|php|pl|cs|dll|so|c|cc|cpp|h|exs?|beam|lua|sh|sql|conf|ya?ml|toml|ini|properties|env)");
     private static final Pattern SKIPPED_NAME =
             Pattern.compile("\\.(?!env).*|node_modules|__pycache__|(services|accepted).*\\.yaml");
-    private static final Pattern SHELL_WORD =
-            Pattern.compile("(?:'[^']*+'|\"[^\"]*+\"|\\\\.|[^\\s'\"\\\\;&|<>()]++)++");
-    private static final Pattern OUTPUT_REDIRECTION = Pattern.compile(">\\s*" + SHELL_WORD);
-
-    /** Splits a word such as {@code --config=a.json}, a class path, or a nested command. */
-    private static final Pattern PATH_SEPARATOR = Pattern.compile("[\\p{ASCII}&&[^\\w./+@-]]+");
 
     private static final int MAX_DEPTH = 16;
     private static final int MAX_ENTRY_COUNT = 100_000;
@@ -48,34 +37,6 @@ final class CodeFiles {
     private int entryCount;
 
     private CodeFiles() {}
-
-    /** Returns the existing files and directories that {@code commands} name, by that name, without logs and redirected output. */
-    static SortedMap<String, Path> findNamedPaths(List<ShellCommand> commands) {
-        SortedMap<String, Path> pathsByName = new TreeMap<>();
-        for (ShellCommand command : commands) {
-            for (String name : listWords(command.text())) {
-                // Unlike Path, File accepts a word that the locale cannot encode.
-                File file = name.startsWith("/")
-                        ? new File(name)
-                        : new File(command.workingDirectory().toFile(), name);
-                if (!name.isEmpty() && !name.endsWith(".log") && file.exists()) {
-                    pathsByName.put(name, file.toPath().normalize());
-                }
-            }
-        }
-        return pathsByName;
-    }
-
-    private static List<String> listWords(String command) {
-        String text = OUTPUT_REDIRECTION.matcher(command).replaceAll(" ").replaceAll("\\$\\{?PWD}?", ".");
-        List<String> words = new ArrayList<>(List.of(PATH_SEPARATOR.split(text)));
-        SHELL_WORD.matcher(text).results().map(MatchResult::group).forEach(quoted -> {
-            String word = quoted.replaceAll("'([^']*)'|\"([^\"]*)\"|\\\\(.)", "$1$2$3");
-            words.add(word);
-            words.add(word.substring(word.indexOf('=') + 1));
-        });
-        return words;
-    }
 
     /** Returns the code in the directories of {@code roots}, and the code that their files may load. */
     static NavigableSet<Path> findCode(List<Path> roots) {

@@ -150,6 +150,7 @@ public final class ExternalTarget implements Target {
             if (answer.id() != id) {
                 throw new TargetException("the target's answer has the id of another experiment");
             }
+            buildWatch.watchNamedFiles();
             if (answer.sourceDigest() != null) {
                 buildWatch.recordId("source_digest", answer.sourceDigest());
             }

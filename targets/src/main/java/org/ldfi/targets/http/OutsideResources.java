@@ -1,21 +1,19 @@
 package org.ldfi.targets.http;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.targets.external.Descriptors;
 
 /** Finds, in Linux's {@code /proc}, the databases and files that processes hold open outside their copy of the system. */
 final class OutsideResources {
@@ -49,7 +47,7 @@ final class OutsideResources {
     static SortedSet<String> findResources(List<ProcessHandle> processes, Set<Integer> ownPorts, Path ownDirectory)
             throws IOException {
         OutsideResources finder = new OutsideResources();
-        listDescriptors(processes).forEach(descriptor -> finder.addDescriptor(descriptor, ownDirectory));
+        Descriptors.listDescriptors(processes).forEach(descriptor -> finder.addDescriptor(descriptor, ownDirectory));
         finder.addConnections(new HashSet<>(ownPorts));
         return finder.resources;
     }
@@ -79,7 +77,7 @@ final class OutsideResources {
     static @Nullable Boolean isConnectionOwner(
             List<ProcessHandle> processes, int serverPort, int callerPort, int proxyPort) {
         Set<String> names = new HashSet<>();
-        for (Path descriptor : listDescriptors(processes)) {
+        for (Path descriptor : Descriptors.listDescriptors(processes)) {
             try {
                 names.add(Files.readSymbolicLink(descriptor).toString());
             } catch (IOException e) {
@@ -103,15 +101,6 @@ final class OutsideResources {
                 .filter(isOwner -> isOwner || isServer)
                 .findFirst()
                 .orElse(null);
-    }
-
-    private static List<Path> listDescriptors(List<ProcessHandle> processes) {
-        return processes.stream()
-                .map(process -> new File("/proc/" + process.pid() + "/fd").listFiles())
-                .filter(Objects::nonNull)
-                .flatMap(Arrays::stream)
-                .map(File::toPath)
-                .toList();
     }
 
     private static List<TcpSocket> listSockets() throws IOException {

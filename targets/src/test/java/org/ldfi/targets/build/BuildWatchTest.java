@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.model.BuildChangedException;
+import org.ldfi.targets.external.ProcessTree;
 import org.ldfi.targets.external.ShellCommand;
 
 class BuildWatchTest {
@@ -89,6 +91,47 @@ class BuildWatchTest {
         List.of("first", "second", "first").forEach(id -> watch.recordId("build_id", id));
 
         assertThatThrownBy(() -> watch.checkBuild(false)).hasMessageContainingAll("build_id", "'first'", "'second'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cd app && run rules.json",
+                "cd 'app'; cd ../app/. && run rules.json",
+                "APP=app; run \"${APP}/rules.json\"",
+                "run $HOME/%s",
+                "run ~/%s"
+            })
+    void aFileIsNamedAlsoAfterCdOrThroughAVariable(String command) throws IOException {
+        Path file = writeOldFile("app/rules.json");
+        BuildWatch watch = createWatch(
+                command.formatted(Path.of(System.getenv("HOME")).toRealPath().relativize(file)));
+        watch.checkBuild(false);
+
+        Files.writeString(file, "newer");
+
+        assertThat(hasChanged(watch)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({">>, false", "<, true"})
+    void aFileThatTheTargetHoldsOpenIsAnInputUnlessItIsOpenForWriting(String redirection, boolean isInput)
+            throws IOException {
+        Path file = writeOldFile("trace.jsonl");
+        BuildWatch watch = createWatch("run trace.jsonl");
+        try (ProcessTree target = ProcessTree.start(
+                new ProcessBuilder("sh", "-c", "exec 3" + redirection + file + "; echo; read -r line"))) {
+            target.getProcess().inputReader().readLine();
+            watch.checkBuild(false);
+        }
+
+        Files.writeString(file, "flushed at the exit");
+
+        assertThat(hasChanged(watch)).isEqualTo(isInput);
+    }
+
+    private BuildWatch createWatch(String command) {
+        return new BuildWatch(List.of(new ShellCommand(command, directory)), List.of(), List.of());
     }
 
     private static boolean hasChanged(BuildWatch watch) {

@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.awaitility.core.ConditionTimeoutException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 
 @Timeout(120)
 class ProcessTreeTest {
@@ -44,6 +47,20 @@ class ProcessTreeTest {
     @ParameterizedTest
     @CsvSource({"'', -", "timeout 600, ''"})
     void aTreeEndsWhenItsJvmIsKilled(String wrapper, String groupPrefix) throws Exception {
+        assertEndsWithJvm(wrapper, groupPrefix);
+    }
+
+    @Test
+    @ExpectedFailure
+    void aChildInItsOwnSessionEndsWhenItsJvmIsKilled() throws Exception {
+        try {
+            assertEndsWithJvm("setsid", "");
+        } catch (ConditionTimeoutException e) {
+            throw new AssertionError("the child still runs", e);
+        }
+    }
+
+    private static void assertEndsWithJvm(String wrapper, String groupPrefix) throws Exception {
         Process jvm = new ProcessBuilder(
                         "setsid",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
