@@ -5,5 +5,4 @@
 - **Cause:** Only the same request ever followed a run.
 - **Fix:** Up to 16 other requests follow each phase once. A run without faults shows whether they fail anyway.
 - **Test:** `PassEvidenceIT.aFaultThatBreaksOnlyAnotherRequestFails`.
-- **Cost:** Those requests. With `--requests`, a process knows only the requests that it has run, so such a finding replays only if the services file lists
-  them.
+- **Cost:** Those requests. With `--requests`, a worker of a cluster knows only the requests that it has run.

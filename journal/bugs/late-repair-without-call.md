@@ -3,6 +3,7 @@
 - **Found by:** an independent model tester.
 - **Symptom:** The outbox was written 0.5 s after the check.
 - **Cause:** Only checks that had passed were repeated.
-- **Fix:** A failed check is repeated for the window, and five passes in a row explain it.
-- **Test:** `PassEvidenceIT.aFailureThatOtherRunsExplainLeavesAPass` (`late_repair`).
-- **Cost:** One window for each set that fails its check. A violation that expires within the window is taken for repaired.
+- **Fix:** A failed check is repeated for the window, and is no finding if it then passes five times in a row. It is no pass either, as
+  [drained-duplicate-counts-as-repaired](drained-duplicate-counts-as-repaired.md) shows. The verdict is `incomplete` and names `settle_ms`, with which the system passes.
+- **Test:** `PassEvidenceIT.aCheckThatBeginsToPassWithoutACallIsNoFindingAndNeedsASettleTimeForAPass`.
+- **Cost:** One window for each set that fails its check.

@@ -46,6 +46,7 @@ final class ReplayCommand extends Subcommand {
         TargetSpec spec = otherSpec == null ? DirectoryTarget.readSpec(directory) : otherSpec;
         try (TargetFactory factory = targetOptions.createFactory(spec);
                 Target target = factory.openTarget()) {
+            factory.setSampledRequests(directory.readManifest().options().requests());
             Trace trace = Trace.runExperiment(target, finding.toExperiment());
             Judgement judgement = Objects.requireNonNull(trace.judgement());
             if (otherSpec == null) {

@@ -95,6 +95,7 @@ final class SubmissionOptions {
                     "--target-version needs a target that reports a version; a mesh is pinned by its content");
         }
         SearchOptions options = createOptions(spec.getOfferedKinds(), factory.getRequests(), workerCount, warmStart);
+        factory.setSampledRequests(options.requests());
         CampaignDefinition definition = createDefinition(
                 options,
                 PinnedTarget.newBuilder()

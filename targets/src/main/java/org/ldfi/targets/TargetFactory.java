@@ -20,6 +20,9 @@ public interface TargetFactory extends AutoCloseable {
         return List.of(Request.EMPTY);
     }
 
+    /** Names all requests of the campaign, for a target whose experiments also send the other ones. */
+    default void setSampledRequests(List<Request> requests) {}
+
     /** Returns how many experiments can run at once in this process, if the system under test limits that. */
     default OptionalInt getMaxConcurrency() {
         return OptionalInt.empty();

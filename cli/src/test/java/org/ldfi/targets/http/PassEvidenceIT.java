@@ -2,6 +2,7 @@ package org.ldfi.targets.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.ExpectedFailure;
+import org.ldfi.cli.ExitCode;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -25,6 +27,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
@@ -55,11 +58,32 @@ class PassEvidenceIT extends CampaignTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"untraced_fallback --start-call --fixed, 1", "late_repair, 1", "retry_budget, 2", "rate_limit, 2"})
+    @CsvSource({"untraced_fallback --start-call --fixed, 1", "retry_budget, 2", "rate_limit, 2"})
     void aFailureThatOtherRunsExplainLeavesAPass(String role, int repeatCount) throws Exception {
         Judgement judgement = judgeFaults(formatFile(role, KEYED_CHECK + "repeats: " + repeatCount), ERROR);
 
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, true", "4000, false"})
+    void aCheckThatBeginsToPassWithoutACallIsNoFindingAndNeedsASettleTimeForAPass(int settleMs, boolean hasGap)
+            throws Exception {
+        String text = formatFile(
+                "late_repair",
+                ONE_RUN
+                        + KEYED_CHECK.replace(
+                                "_ID'", "_ID || { touch $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID.checked; exit 1; }'")
+                        + "stateless: true\nsettle_ms: " + settleMs);
+        try (TargetFactory factory =
+                createFactory(hasGap ? text.replace("late_repair", "late_repair --after-check") : text)) {
+            Judgement judgement = judgePlan(factory, "b", ERROR);
+
+            assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+            assertThat(judgement.notes().remarks().stream()
+                            .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX)))
+                    .isEqualTo(hasGap);
+        }
     }
 
     @Test
@@ -205,6 +229,44 @@ class PassEvidenceIT extends CampaignTestBase {
         try (TargetFactory factory =
                 createFactory(formatFile("poisoned_cache", ONE_RUN + "requests: [{plan: a}, {plan: b}]"))) {
             assertFailure(judgePlan(factory, "a", ERROR), Outcome.VIOLATION, "a later request without faults fails");
+        }
+    }
+
+    @Test
+    void anotherRequestThatKeepsItsToleratedErrorIsAFindingThatReplaysWithARequestsFile() throws Exception {
+        Path file = writeServices("");
+        String text = formatFile("poisoned_cache", ONE_RUN + "expect: {status: [200, 500]}");
+        Files.writeString(file, text.replace("late_window_ms: 2000", "late_window_ms: 200"));
+        Path requests =
+                Files.writeString(directory.resolve("requests.jsonl"), "{\"plan\": \"a\"}\n{\"plan\": \"b\"}\n");
+        Path output = directory.resolve("out");
+
+        runLdfi(
+                        "run",
+                        "--services",
+                        file,
+                        "--requests",
+                        requests,
+                        "--max-faults=1",
+                        "--fault-kinds=error",
+                        "--workers=2",
+                        "--output",
+                        output)
+                .assertExitCode(ExitCode.FINDINGS);
+
+        runLdfi("replay", output, readResult("out").findings().get(0).id()).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void aRareCallWithTheNameOfAUsualOneBecomesAnInjectionPoint() throws Exception {
+        String store = formatService("store", "leaf", 1);
+        String text = formatFile("rare_second_call", "")
+                .replace(store, store.replace("replicas:", "routes: ['/item/*'], replicas:"));
+        try (TargetFactory factory = createFactory(text.replace("late_window_ms: 2000", "late_window_ms: 0"))) {
+            judgePlan(factory, "b", "error:store.get.item._@1");
+
+            assertThat(factory.openTarget().run(createExperiment("b")).notes().otherPoints())
+                    .contains(Fault.parse("error:store.get.item._@2"));
         }
     }
 

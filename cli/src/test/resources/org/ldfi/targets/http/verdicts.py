@@ -89,10 +89,17 @@ def serve_cold_late_violation(request: Request) -> int:
 
 
 def serve_late_repair(request: Request) -> int:
+    """With --after-check, the repair waits until the check has failed, however slow the machine is."""
+    path = SCRATCH_DIRECTORY / request.query.split("_")[0]
+
+    def repair_state() -> None:
+        while "--after-check" in sys.argv and not path.with_suffix(".checked").exists():
+            time.sleep(0.05)
+        path.unlink()
+
     if not call_store(request):
-        path = SCRATCH_DIRECTORY / request.query.split("_")[0]
         path.touch()
-        threading.Timer(LATE_SECONDS, path.unlink).start()
+        threading.Timer(LATE_SECONDS, repair_state).start()
     return 200
 
 
@@ -168,6 +175,13 @@ def serve_pinned_plan(request: Request) -> int:
 def serve_retry_budget(request: Request) -> int:
     """Handles three failed calls in its life."""
     return 200 if call_store(request) or next(counter) < 3 else 500
+
+
+def serve_rare_second_call(request: Request) -> int:
+    """Every sixth request makes a second call, whose failure is not handled."""
+    with suppress(OSError):
+        call(STORE_URLS[0] + "/item/view", request.context)
+    return call(STORE_URLS[0] + "/item/summary", request.context) if next(counter) % 6 == 5 else 200
 
 
 def serve_rate_limit(request: Request) -> int:

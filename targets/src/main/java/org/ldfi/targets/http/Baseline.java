@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  * @param hasRandomRouting whether that also holds without the runs that had other calls than most, such as a stray retry
  * @param hasOneShape whether all runs are alike, apart from the replicas that they used
  * @param rareRunIndexes the runs that were the first to make some call and that no predecessor announces, as with the flush of a batch
+ * @param callKeys the keys of the {@linkplain Observation#collectDistinctCalls distinct calls} of all runs
  */
 record Baseline(
         List<Observation> runs,
@@ -34,7 +35,8 @@ record Baseline(
         boolean isRandom,
         boolean hasRandomRouting,
         boolean hasOneShape,
-        List<Integer> rareRunIndexes) {
+        List<Integer> rareRunIndexes,
+        Set<String> callKeys) {
     static Baseline of(List<Observation> runs) {
         Map<SortedMap<String, String>, SortedMap<String, String>> successors = new HashMap<>();
         Map<SortedMap<String, String>, Observation> predecessors = new LinkedHashMap<>();
@@ -72,16 +74,19 @@ record Baseline(
                 isRandom,
                 isRandom && !hasFixedRotation(runs),
                 runs.stream().map(run -> run.getShape(false)).distinct().count() == 1,
-                isRandom ? listRareRunIndexes(runs) : List.of());
+                isRandom ? listRareRunIndexes(runs) : List.of(),
+                runs.stream()
+                        .flatMap(run -> run.collectDistinctCalls().keySet().stream())
+                        .collect(Collectors.toSet()));
     }
 
     private static List<Integer> listRareRunIndexes(List<Observation> runs) {
-        Set<String> callNames = new HashSet<>();
+        Set<String> callKeys = new HashSet<>();
         List<Integer> indexes = new ArrayList<>();
         for (int index = 0; index < runs.size(); index++) {
             Observation run = runs.get(index);
             if (run.slowPath() == null
-                    && callNames.addAll(run.streamCalls().map(Call::callName).toList())
+                    && callKeys.addAll(run.collectDistinctCalls().keySet())
                     && index > 1) {
                 indexes.add(index);
             }

@@ -7,13 +7,21 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.StepClient.Response;
 
 /** Runs and repeats {@code expect.command}, and keeps what runs without faults have shown about it. Thread-safe. */
 final class CheckRunner {
+    /** Covers the intervals between the repeats of a check, and a busy machine. */
+    private static final Duration REPAIR_MARGIN = Duration.ofSeconds(1);
+
     private final OutcomeCheck outcomeCheck;
+
+    /** For the requests whose check passes only some time after a run without faults: the longest such time. */
+    private final Map<Experiment, Long> repairNanosByRequest = new ConcurrentHashMap<>();
 
     /** The last passing response to each request without faults. */
     private final Map<Experiment, Response> faultFreeResponses = new ConcurrentHashMap<>();
@@ -123,17 +131,44 @@ final class CheckRunner {
             return failure;
         }
         ActiveClock clock = trial.bed().clock;
-        long endNanos =
-                clock.getNanos() + trial.bed().file.timing().lateWindow().toNanos();
+        long startNanos = clock.getNanos();
+        long endNanos = startNanos + trial.bed().file.timing().lateWindow().toNanos();
         for (long intervalNanos = Trial.POLL_INTERVAL.toNanos();
                 endNanos - clock.getNanos() > 0;
                 intervalNanos += intervalNanos / 2) {
             trial.awaitTime(Duration.ofNanos(Math.min(intervalNanos, endNanos - clock.getNanos())));
             if (runCheck(check) == null) {
-                return keepsPassing(check) ? null : failure;
+                if (!keepsPassing(check)) {
+                    return failure;
+                }
+                recordRepair(trial, check, clock.getNanos() - startNanos);
+                return null;
             }
         }
         return failure;
+    }
+
+    /**
+     * A check that begins to pass may see finished work, or may no longer see a violation, as when a queue has drained. Only a resend after the
+     * end of the faults, or a similar delay without any fault, speaks for the first. Otherwise no run can tell, and there is no verdict.
+     */
+    private void recordRepair(Trial trial, Check check, long delayNanos) {
+        TestBed bed = trial.bed();
+        if (!check.copy().getRegistry().pollIdleCommands().isEmpty()) {
+            bed.settleTimes.requireHold(trial.experiment());
+        }
+        bed.settleTimes.pollLateCalls(check.copy().getRegistry());
+        Experiment faultFree = trial.deriveExperiment(FaultSet.EMPTY);
+        Long usualDelayNanos = repairNanosByRequest.get(faultFree);
+        if (faultFree.equals(trial.experiment())) {
+            repairNanosByRequest.merge(faultFree, delayNanos, Math::max);
+        } else if (!bed.settleTimes.needsHold(trial.experiment())
+                && (usualDelayNanos == null || delayNanos > 2 * usualDelayNanos + REPAIR_MARGIN.toNanos())) {
+            bed.notices.add(
+                    RunNotes.GAP_PREFIX + "expect.command failed after a run of ["
+                            + trial.experiment().faults() + "], and passed later without any call. If it"
+                            + " awaits work in the background, raise settle_ms above the time of that work; if it saw a violation that has vanished, make it read state that lasts");
+        }
     }
 
     private boolean keepsPassing(Check check) throws IOException, InterruptedException {

@@ -53,6 +53,11 @@ public final class HttpTargetFactory implements TargetFactory {
     }
 
     @Override
+    public void setSampledRequests(List<Request> requests) {
+        bed.otherRequests.sampledRequests = requests;
+    }
+
+    @Override
     public OptionalInt getMaxConcurrency() {
         return OptionalInt.of(Math.max(
                 file.timing().lateWindow().isZero() ? 1 : WATCHED_EXPERIMENT_COUNT,

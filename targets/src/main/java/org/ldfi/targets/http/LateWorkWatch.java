@@ -254,6 +254,7 @@ final class LateWorkWatch {
         Failure failure = Objects.requireNonNull(failed.run().failure());
         Duration checkLifetime = failed.checkLifetime();
         boolean hadIdleFailure = bed.hasIdleFailure;
+        int conflictCount = bed.otherRequests.countConflicts();
         if (watch.getFaults().size() > 0) {
             // On a cluster, another worker may have answered the experiment without faults.
             watchBaseline(Trial.beginTrial(bed, faultFree), watch.baseline());
@@ -265,7 +266,7 @@ final class LateWorkWatch {
             bed.hasIdleFailure = true;
         }
         return checkLifetime == null
-                ? bed.hasIdleFailure != hadIdleFailure
+                ? bed.hasIdleFailure != hadIdleFailure || bed.otherRequests.countConflicts() > conflictCount
                 : bed.executor.checks.mayHaveExpired(faultFree, checkLifetime);
     }
 }

@@ -1,7 +1,10 @@
 package org.ldfi.targets.http;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -38,6 +41,9 @@ record Observation(
         boolean hasStall,
         List<String> untracedCalls) {
     private static final Duration MIN_HANG_TIME = Duration.ofSeconds(5);
+
+    /** A loop over all earlier orders grows with each request, and each new call adds a phase. */
+    private static final int MAX_DISTINCT_CALL_COUNT = 8;
 
     /** The root's result if the run passed, and a request without faults failed after it. */
     private static final String LATER_REQUEST_FAILED = "later request failed";
@@ -193,6 +199,21 @@ record Observation(
     /** Streams all attempts, parents first. */
     Stream<Call> streamCalls() {
         return Call.streamTrees(entry.children());
+    }
+
+    /**
+     * Returns the calls by their name and their index among the distinct requests with that name. A retry repeats its request, and so has
+     * no key of its own.
+     */
+    Map<String, Call> collectDistinctCalls() {
+        Map<String, Set<String>> requestsByName = new HashMap<>();
+        Map<String, Call> callsByKey = new TreeMap<>();
+        streamCalls().forEach(call -> {
+            Set<String> requests = requestsByName.computeIfAbsent(call.callName(), name -> new HashSet<>());
+            requests.add(call.request());
+            callsByKey.putIfAbsent(call.callName() + " " + Math.min(requests.size(), MAX_DISTINCT_CALL_COUNT), call);
+        });
+        return callsByKey;
     }
 
     /** Returns the results of each attempt by path, with or without the instance that got it. */

@@ -25,6 +25,9 @@ final class OtherRequests {
     /** The pairs of requests of which the second fails after the first without any fault. */
     private final Set<List<Request>> conflicts = ConcurrentHashMap.newKeySet();
 
+    /** The requests of the campaign, where the caller has named them. */
+    volatile List<Request> sampledRequests = List.of();
+
     /** The {@code run} of {@code request}, which has failed. */
     record FailedRequest(Request request, Observation run) {}
 
@@ -34,11 +37,11 @@ final class OtherRequests {
 
     /** Sends the requests other than that of {@code trial} without faults, and returns the first that fails, or null. */
     @Nullable
-    FailedRequest findFailedRequest(Trial trial, Baseline baseline, Lease lease, boolean awaitsReconnection)
+    FailedRequest findFailedRequest(
+            Trial trial, Baseline baseline, Lease lease, RunMode mode, boolean awaitsReconnection)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Experiment experiment = trial.experiment();
-        List<Request> requests = trial.knowledge()
-                .streamRequests()
+        List<Request> requests = Stream.concat(trial.knowledge().streamRequests(), sampledRequests.stream())
                 .sorted(Comparator.comparing(Request::toString))
                 .toList();
         requests = Stream.concat(
@@ -55,13 +58,16 @@ final class OtherRequests {
         }
         for (Request request : requests.subList(0, Math.min(requests.size(), MAX_REQUEST_COUNT))) {
             Trial other = Trial.beginTrial(bed, new Experiment(experiment.seed(), request, FaultSet.EMPTY));
-            Observation run =
-                    new CopyDriver(other, baseline, lease).findFailingRequest(RunMode.RECOVERING, awaitsReconnection);
+            Observation run = new CopyDriver(other, baseline, lease).findFailingRequest(mode, awaitsReconnection);
             if (run != null) {
                 return new FailedRequest(request, run);
             }
         }
         return null;
+    }
+
+    int countConflicts() {
+        return conflicts.size();
     }
 
     /** Records that {@code later} fails after {@code earlier} without any fault, so that it is not sent after that request again. */

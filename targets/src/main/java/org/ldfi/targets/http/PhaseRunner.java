@@ -123,7 +123,8 @@ final class PhaseRunner {
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         driver.clearLatestRun();
         return driver.hasRestartableState()
-                ? bed.otherRequests.findFailedRequest(trial, baseline, lease, driver.closesConnections())
+                ? bed.otherRequests.findFailedRequest(
+                        trial, baseline, lease, RunMode.RECOVERING, driver.closesConnections())
                 : null;
     }
 

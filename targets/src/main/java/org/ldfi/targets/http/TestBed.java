@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,7 +11,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.FaultSet;
@@ -161,14 +161,10 @@ final class TestBed implements AutoCloseable {
     /** Records the calls of a passing run without faults that no run of its {@code baseline} made. */
     void recordUnusualRun(Trial trial, Observation run, Baseline baseline, boolean followsFaults)
             throws TargetException {
-        if (run.failure() == null && run.slowPath() == null) {
-            Set<String> knownNames = baseline.runs().stream()
-                    .flatMap(Observation::streamCalls)
-                    .map(Call::callName)
-                    .collect(Collectors.toSet());
-            for (Call call : run.streamCalls()
-                    .filter(call -> !knownNames.contains(call.callName()))
-                    .toList()) {
+        if (run.failure() == null && run.slowPath() == null && !baseline.containsShape(run)) {
+            Map<String, Call> newCalls = run.collectDistinctCalls();
+            newCalls.keySet().removeAll(baseline.callKeys());
+            for (Call call : newCalls.values()) {
                 extendBaselines(trial, call.callName());
                 if (occasionalInstances.add(call.instance())
                         && !baseline.calledServices().contains(call.getService())) {

@@ -188,6 +188,11 @@ final class WatchGroup {
                 Observation laterRun = sentRequests.contains(faultFree)
                         ? null
                         : member.driver().findFailingRequest(RunMode.JUDGED, awaitsReconnection || bed.hasIdleFailure);
+                if (laterRun == null
+                        && !sentRequests.contains(faultFree)
+                        && member.driver().hasRestartableState()) {
+                    laterRun = findFailingOtherRequest(member.watch(), awaitsReconnection || bed.hasIdleFailure);
+                }
                 if (laterRun != null) {
                     failGroup(member.run().withLaterFailure(laterRun), null);
                     return;
@@ -196,6 +201,19 @@ final class WatchGroup {
             } catch (OutdatedRunException e) {
                 members.removeIf(other -> other.index() == member.index());
             }
+        }
+    }
+
+    /** Returns null also if {@code watch} has no faults and is alone: it then shows which requests fail anyway. */
+    private @Nullable Observation findFailingOtherRequest(Watch watch, boolean awaitsReconnection)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        while (true) {
+            OtherRequests.FailedRequest other = bed.otherRequests.findFailedRequest(
+                    watch.trial(), watch.baseline(), lease, RunMode.JUDGED, awaitsReconnection);
+            if (other == null || !isAlone || watch.getFaults().size() > 0) {
+                return other == null ? null : other.run();
+            }
+            bed.otherRequests.addConflict(watch.trial().experiment().request(), other.request());
         }
     }
 
