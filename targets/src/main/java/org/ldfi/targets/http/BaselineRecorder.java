@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
+import org.ldfi.model.InvalidRequestException;
 import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
@@ -275,9 +276,9 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         String attributes = experiment.request().attributes().isEmpty()
                 ? ""
                 : " " + experiment.request().attributes();
-        return copy.createSetupError(
+        return new InvalidRequestException(copy.createSetupError(
                 "with no fault injected, the request" + attributes + " fails"
                         + (runNumber > 1 ? " in run " + runNumber + " after a start" : "") + ": " + failure.reason(),
-                remedy);
+                remedy));
     }
 }
