@@ -25,6 +25,6 @@ experiment counts. What needs the old solver cannot be restored:
 
 - Lineage, predicted failing sets and round numbers. `export` therefore searches a mesh with a verdict again, refuses the verdict of a registered
   target until it is resumed, and writes any other end without `complete_up_to`.
-- A cause that the inferred search refined. The finding has the id of its traced cause.
+- A cause that the inferred search refined. A campaign with such findings is searched again.
 - A finding that came from failed attempts, which do not name their experiment, and an end by mixed versions, a worker's limit or repeated exceptions.
   Such a campaign is searched again. So is one whose experiments do not bear out its verdict.

@@ -6,4 +6,4 @@
 - **Fix:** A node without `--data-dir` uses the recorded directory, and so does `replace`. The record is written atomically. With a
   read-only cluster directory, which has no records, `replace` only prints the steps.
 - **Test:** `EmptyDisksIT.replaceRestartsEachCoordinatorWithItsDataDirectory`.
-- **Cost:** Returning to the default directory needs `--data-dir` once, if the recorded one still exists.
+- **Cost:** Returning to the default directory needs `--data-dir` once.

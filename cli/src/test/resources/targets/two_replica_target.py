@@ -1,5 +1,6 @@
 """A client that fails only if both replicas of its bank are down. The argument selects how it fails."""
 
+import os
 import sys
 import time
 
@@ -18,6 +19,10 @@ def run_client(context: Context) -> str:
         sys.exit(1)
     if MODE == "hang":
         time.sleep(600)
+    if MODE == "fail-once":
+        if os.path.exists(sys.argv[2]):
+            return "pass"
+        os.mkdir(sys.argv[2])
     return "pass" if MODE == "fixed" else "not paid"
 
 

@@ -66,6 +66,12 @@ final class ClusterConnection implements AutoCloseable {
         return findCampaign(submissionKey).isPresent();
     }
 
+    boolean hasFinishedCampaign(String submissionKey) {
+        return findCampaign(submissionKey)
+                .filter(summary -> summary.getStopReason() == StopReason.STOP_REASON_COMPLETE)
+                .isPresent();
+    }
+
     private Optional<CampaignSummary> findCampaign(String submissionKey) {
         return client.listCampaigns().stream()
                 .filter(summary -> summary.getSubmissionKey().equals(submissionKey))

@@ -47,7 +47,8 @@ final class SubmitCommand extends Subcommand {
                 definition =
                         definition.toBuilder().setSubmissionKey(submissionKey).build();
             }
-            if (resumes) {
+            // The key names a finished campaign, as it does without --resume.
+            if (resumes && !cluster.hasFinishedCampaign(definition.getSubmissionKey())) {
                 cluster.checkResumable(definition, "--key");
             }
             SubmitReply reply = resumes

@@ -59,6 +59,18 @@ class ClusterBuildsIT {
     }
 
     @Test
+    void aRepeatedSubmissionWithResumeNamesTheFinishedCampaign() {
+        registerTarget("retried", "--target-command", CORRECT_COMMAND);
+        Object[] arguments = {
+            "submit", "--cluster", cluster, "--target=retried", "--max-faults=1", "--key=job", "--resume"
+        };
+        String id = runLdfi(arguments).assertExitCode(ExitCode.OK).out().strip();
+        awaitStatus(id, "no-bug");
+
+        assertThat(runLdfi(arguments).assertExitCode(ExitCode.OK).out().strip()).isEqualTo(id);
+    }
+
+    @Test
     void aCampaignWithoutAVersionDoesNotResume() {
         registerTarget("unversioned", "--target-command", CORRECT_COMMAND + " | sed -u 's/\"version\"/\"ignored\"/'");
         runCampaign("unversioned", "--max-experiments=1").assertExitCode(ExitCode.INCOMPLETE);

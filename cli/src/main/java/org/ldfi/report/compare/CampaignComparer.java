@@ -248,7 +248,9 @@ public final class CampaignComparer {
         }
         boolean isRerunMissing = rerun.isEmpty() && needsRerun(finding.toExperiment());
         String explanation = "This campaign does not cover it: " + gap.get() + "."
-                + (rerun.isPresent() ? " A rerun did not reach its faults." : "")
+                + rerun.map(run -> " A rerun did not reach its faults"
+                                + (run.reason().isEmpty() ? "." : ": " + run.reason() + "."))
+                        .orElse("")
                 + (isRerunMissing ? " No rerun gave an answer." : "");
         return earlier.createSuccessor(Status.UNKNOWN, finding, explanation, isRerunMissing);
     }

@@ -91,7 +91,7 @@ public record Comparison(
     /**
      * @param findingId the id of the run's cause; empty if it passed
      * @param allFaultsInjected whether the run reached every fault of {@code experiment}
-     * @param reason that of the run's judgement; empty if a release before 0.3.0 stored the rerun
+     * @param reason that of the run's judgement, or why its request could not run; empty if a release before 0.3.0 stored the rerun
      * @param evidenceDigest as {@code reason}
      * @param cause null if it passed, or a release before 0.4.0 stored the rerun
      */

@@ -31,10 +31,29 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
     }
 
     private Optional<Rerun> judgeTrace(Trace trace) {
+        Experiment experiment = trace.experiment();
+        if (trace.hasInvalidRequest()) {
+            return Optional.of(new Rerun(experiment, "", false, trace.problem(), "", null));
+        }
         Judgement judgement = trace.judgement();
-        if (judgement == null
-                || !(trace.isTargetFailure() ? isCausedByFaults(trace.experiment()) : isAnswer(judgement))) {
+        boolean hasFaults = experiment.faults().size() > 0;
+        if (judgement == null || !(trace.isTargetFailure() ? hasFaults : isAnswer(judgement))) {
             return Optional.empty();
+        }
+        // A failure counts if it repeats, and the request passes without the faults. Real services check both
+        // themselves.
+        if (!trace.hasPassed() && !judgement.isRealTime()) {
+            if (hasFaults) {
+                Trace control =
+                        source.fetcher().apply(new Experiment(experiment.seed(), experiment.request(), FaultSet.EMPTY));
+                Optional<Rerun> controlRerun = judgeTrace(control);
+                if (controlRerun.isEmpty() || !control.hasPassed()) {
+                    return controlRerun;
+                }
+            }
+            if (!repeatsFailure(trace, judgement)) {
+                return Optional.empty();
+            }
         }
         return Optional.of(Rerun.of(
                 trace.experiment(),
@@ -65,14 +84,12 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
                 && !InjectionPoints.collectPoints(control.span(), fault::equals).isEmpty();
     }
 
-    /** A target's failure counts if it repeats, and the target answers without the faults. */
-    private boolean isCausedByFaults(Experiment experiment) {
-        Trace control = source.fetcher().apply(new Experiment(experiment.seed(), experiment.request(), FaultSet.EMPTY));
-        Judgement judgement = control.judgement();
-        return judgement != null
-                && !control.isTargetFailure()
-                && isAnswer(judgement)
-                && source.fetcher().apply(experiment).isTargetFailure();
+    private boolean repeatsFailure(Trace trace, Judgement judgement) {
+        Trace repeat = source.fetcher().apply(trace.experiment());
+        Judgement second = repeat.judgement();
+        return trace.isTargetFailure()
+                ? repeat.isTargetFailure()
+                : second != null && isAnswer(second) && Objects.equals(second.cause(), judgement.cause());
     }
 
     private boolean isAnswer(Judgement judgement) {

@@ -29,6 +29,7 @@ public record Trace(
         String problem,
         List<Exchange> exchanges) {
     private static final String NO_ANSWER = "the target gave no answer";
+    private static final String INVALID_REQUEST = "its request is not valid for the target";
 
     public Trace(Experiment experiment, @Nullable Judgement judgement, @Nullable RunNode root, String problem) {
         this(experiment, judgement, root, problem, List.of());
@@ -65,8 +66,16 @@ public record Trace(
         return problem.equals(NO_ANSWER);
     }
 
+    public boolean hasInvalidRequest() {
+        return problem.startsWith(INVALID_REQUEST);
+    }
+
     public boolean hasPassed() {
         return judgement != null && judgement.outcome() == Outcome.PASS;
+    }
+
+    static Trace ofInvalidRequest(Experiment experiment, String reason) {
+        return ofProblem(experiment, INVALID_REQUEST + " (" + reason + ")");
     }
 
     public static Trace ofProblem(Experiment experiment, String problem) {

@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
+import org.ldfi.model.InvalidRequestException;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 
@@ -92,7 +93,9 @@ public record TraceSource(
         } catch (TargetException | InputException e) {
             String firstLine =
                     String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-            return Trace.ofProblem(experiment, "the target failed (" + firstLine + ")");
+            return e instanceof InvalidRequestException
+                    ? Trace.ofInvalidRequest(experiment, firstLine)
+                    : Trace.ofProblem(experiment, "the target failed (" + firstLine + ")");
         }
     }
 }

@@ -166,6 +166,37 @@ class EarlierFindingsTest {
     }
 
     @Test
+    void rerunThatFailsOnlyOnceGivesNoFinding() {
+        Run monday = runCommand("monday", "error", 2);
+
+        Run tuesday = runCommand(
+                "tuesday", "fail-once " + campaigns.root().resolve("failed"), 1, "--baseline", monday.path());
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out())
+                .contains("0 new, 0 ongoing, 1 unknown");
+    }
+
+    @Test
+    void rerunWhoseRequestFailsWithoutFaultsDoesNotBlameItsFaults() {
+        String mesh = """
+                version: 1
+                entry: {call: shop.pay, timeout_ms: 900}
+                requests: [{user: %s}]
+                expect: {counters: {charges: {max: %d}}}
+                services: {shop: {endpoints: {pay: {steps: [{increment: charges, when: {attribute: user, in: [a]}}]}}}}
+                """;
+        Run monday = campaigns.runMesh("monday", mesh.formatted("a", 1), "--max-faults=1");
+
+        Run tuesday =
+                campaigns.runMesh("tuesday", mesh.formatted("b", 0), "--max-faults=0", "--baseline", monday.path());
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .contains("1 new, 0 ongoing, 1 unknown");
+        assertThat(tuesday.readPageData().at("/absent_findings/0/change/finding/faults"))
+                .hasToString("[]");
+    }
+
+    @Test
     void maxDurationEndsAHungRerunWithoutAPass() {
         Run monday = runCommand("monday", "error", 2);
 

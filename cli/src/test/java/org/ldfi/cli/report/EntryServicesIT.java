@@ -3,6 +3,7 @@ package org.ldfi.cli.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,8 +47,13 @@ class EntryServicesIT {
 
     @Test
     void diagnosisShowsTheStepThatDidNotReachItsService() {
-        Run run =
-                runCampaign("[{service: shop, path: /optional/auth}, {service: auth, path: /verify}]", "auth", "shop");
+        // An instance that serves a step offers only mid-run crashes, and that of the last step none.
+        Path file = writeServices(
+                "[{service: shop, path: /optional/auth}, {service: auth, path: /verify}, {service: shop, path: /item}]",
+                "auth",
+                "shop");
+        Run run = new Campaigns(root).run("output", "--services", file, "--max-faults=1", "--fault-kinds=crash-during");
+        run.invocation().assertExitCode(ExitCode.FINDINGS);
 
         assertThat(run.readPageData()
                         .at("/entries/0/diagnosis/client_steps/1/request")
@@ -61,6 +67,29 @@ class EntryServicesIT {
 
         assertThat(rerunBaseline(baseline, "fixed", "/optional/stock")).contains("0 unknown, 1 resolved");
         assertThat(rerunBaseline(baseline, "uncalled", "/item")).contains("1 unknown, 0 resolved");
+    }
+
+    @Test
+    void findingWhoseRequestIsNoLongerValidIsUnknownAndFailsNoBuild() {
+        Path baseline = runRequest("baseline", "required", "callee", "stock", "--max-faults=1")
+                .path();
+
+        Run renamed = runRequest("renamed", "optional", "service", "stock", "--max-faults=0", "--baseline", baseline);
+        Run obsolete = runRequest("obsolete", "optional", "callee", "store", "--max-faults=0", "--baseline", baseline);
+
+        assertThat(renamed.invocation().assertExitCode(ExitCode.OK).out())
+                .containsIgnoringWhitespaces("1 unknown, 0 resolved", "uses the attribute 'service'");
+        assertThat(obsolete.invocation().assertExitCode(ExitCode.OK).out())
+                .containsIgnoringWhitespaces("1 unknown, 0 resolved", "with no fault injected");
+    }
+
+    /** Runs a campaign on one request, whose only attribute names the service that shop calls. */
+    private Run runRequest(String name, String mode, String attribute, String callee, Object... options) {
+        String steps =
+                "{service: shop, path: '/%s/${request.%s}'}\nrequests: [{%2$s: %s}]".formatted(mode, attribute, callee);
+        Stream<Object> arguments = Stream.of("--services", writeServices(steps, "shop", callee), "--fault-kinds=error");
+        return new Campaigns(root)
+                .run(name, Stream.concat(arguments, Stream.of(options)).toArray());
     }
 
     private String rerunBaseline(Run baseline, String name, String path) {

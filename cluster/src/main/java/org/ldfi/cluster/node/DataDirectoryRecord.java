@@ -18,7 +18,7 @@ import org.ldfi.model.InputException;
  * last restored into. Every command that is given no {@code --data-dir} uses that directory.
  */
 public record DataDirectoryRecord(ClusterDirectory directory, String nodeName) {
-    /** Returns the recorded data directory; the default one if there is no record, or if only the default one exists. */
+    /** Returns the recorded data directory even if it is missing, since it may not be mounted yet; or else the default one. */
     public Path findDataDirectory() throws IOException {
         Path defaultDirectory = directory.getDataDirectory(nodeName);
         if (!Files.exists(getFile())) {
@@ -27,9 +27,7 @@ public record DataDirectoryRecord(ClusterDirectory directory, String nodeName) {
         String content = new String(Files.readAllBytes(getFile()), StandardCharsets.UTF_8);
         File recorded = new File(content);
         boolean isDamaged = !recorded.isAbsolute() || content.contains("\0");
-        return isDamaged || (!recorded.isDirectory() && Files.isDirectory(defaultDirectory))
-                ? defaultDirectory
-                : recorded.toPath();
+        return isDamaged ? defaultDirectory : recorded.toPath();
     }
 
     /** Records {@code dataDirectory}, unless the cluster directory is read-only. */

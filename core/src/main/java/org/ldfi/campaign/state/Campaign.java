@@ -260,7 +260,10 @@ public final class Campaign {
                                 : !step.hasEndRecords();
                     default -> false;
                 };
-        if (isAllowed) {
+        if (isAllowed
+                && (step.hasCurrentSearch()
+                        || step.hasEndRecords()
+                        || getForeignReplay().inheritStop())) {
             endCampaign(stop.getReason(), stop.getMessage(), step);
         }
     }

@@ -9,6 +9,7 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.solver.Search;
+import org.ldfi.solver.TargetProfile;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 /**
@@ -28,6 +29,14 @@ record ForeignReplay(
             return Disposition.DISPOSITION_DISCARDED;
         }
         search.inheritResult(TaskReports.decodeRun(report));
+        // The releases of format 1 refined no cause.
+        if (step.formatVersion() == 1
+                || result.getRan()
+                        .getProfile()
+                        .getEvidenceKind()
+                        .equals(TargetProfile.EvidenceKind.STRUCTURED.name())) {
+            record.setHasTracedCauses(true);
+        }
         if (countedTaskIds.get((int) result.getTaskId())) {
             return Disposition.DISPOSITION_DUPLICATE;
         }
@@ -62,6 +71,12 @@ record ForeignReplay(
         return isFinal;
     }
 
+    /** Returns whether a logged stop ends the campaign, which it must not if that would drop a finding. */
+    boolean inheritStop() {
+        record.setMayHaveEnded(true);
+        return canRestoreFindings();
+    }
+
     /** Adds the findings to the status and the export of a campaign that is ending. */
     void archiveResult() {
         CampaignSummary.Builder summary = getSummary();
@@ -74,10 +89,17 @@ record ForeignReplay(
         data.archiveWithoutLineage(search, result.getFailingSets(), record.getProgressList());
     }
 
-    /** A failed attempt does not name its experiment, so a finding that came from such attempts cannot be restored. */
+    /** A failed attempt does not name its experiment, and the inferred search takes its causes from a model that is not logged. */
+    private boolean canRestoreFindings() {
+        boolean mayBeInferred = !record.getHasTracedCauses()
+                && search.streamExperiments(0).anyMatch(run -> run.experiment().isProbe());
+        return !failedAttempts.hasRepeatedTargetFailure()
+                && !(mayBeInferred && deriveResult().hasFindings());
+    }
+
     private boolean allowsVerdict(int size) {
         return !record.getHasUnknownResult()
-                && !failedAttempts.hasRepeatedTargetFailure()
+                && canRestoreFindings()
                 && search.getExperimentCount() > 0
                 && deriveResult().allowsVerdict(size);
     }

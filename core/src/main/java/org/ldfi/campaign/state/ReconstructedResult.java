@@ -82,9 +82,13 @@ final class ReconstructedResult {
                         .toList();
     }
 
+    boolean hasFindings() {
+        return !findings.isEmpty();
+    }
+
     /** Returns whether the findings allow a verdict up to {@code size}: there is one, or no such run has failed. */
     boolean allowsVerdict(int size) {
-        return !findings.isEmpty()
+        return hasFindings()
                 || failures.stream().allMatch(run -> run.experiment().faults().size() > size);
     }
 

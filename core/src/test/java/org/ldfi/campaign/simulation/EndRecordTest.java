@@ -27,6 +27,7 @@ import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.mesh.emulator.PlainEmulator;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.SearchOptions;
@@ -164,6 +165,41 @@ class EndRecordTest {
                         .getCampaign(1)
                         .isRunning())
                 .isTrue();
+    }
+
+    @Test
+    void aCancelledCampaignWithAFindingFromFailedAttemptsIsSearchedAgain() {
+        CampaignDefinition.Builder definition = defineCampaign("example", 2).setExperimentDelayMs(100);
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) ->
+                run.experiment().faults().getIds().contains("crash:ratings.0")
+                        ? Breakage.NO_ANSWER.answer(evidence)
+                        : evidence;
+        long id = cluster.submit(definition);
+        cluster.simulator.runUntil(
+                () -> CampaignClient.decodeFindings(
+                                cluster.getCampaign(id).getStatus(0).build())
+                        .stream()
+                        .anyMatch(finding -> finding.judgement().reason().contains("exited")),
+                TIMEOUT_MS);
+        assertThat(cancelCampaign(id).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+
+        assertThat(replayLog(cluster, EndRecordTest::convertToFormat3).getRunningCampaigns())
+                .hasSize(1);
+    }
+
+    @Test
+    void aVerdictWithFindingsOfTheInferredSearchIsSearchedAgain() {
+        CampaignDefinition.Builder definition =
+                cluster.defineCampaign("example", Meshes.EXAMPLE, 2, SearchOptions.Mode.INFERRED);
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").delegate = new PlainEmulator(Meshes.EXAMPLE, 0);
+        cluster.getTarget("example").probeBehaviour = (host, trace) -> trace;
+        assertThat(cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS).getVerdict())
+                .isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+
+        assertThat(replayLog(cluster, EndRecordTest::convertToFormat3).getRunningCampaigns())
+                .hasSize(1);
     }
 
     @Test

@@ -31,6 +31,9 @@ final class SimulatedTarget {
     /** While it is set, a factory's start fails, and that factory repeats the failure from then on. */
     boolean failsToStart;
 
+    /** Gives the answers that the behaviours replace. */
+    Target delegate;
+
     private final Emulator emulator;
     private final Map<List<Integer>, List<FaultSet>> oracleAnswers = new HashMap<>();
 
@@ -50,6 +53,7 @@ final class SimulatedTarget {
 
     SimulatedTarget(Mesh mesh) {
         emulator = new Emulator(mesh);
+        delegate = emulator;
         requests = mesh.requests();
     }
 
@@ -70,7 +74,7 @@ final class SimulatedTarget {
 
     Judgement replayExperiment(Experiment experiment) {
         try {
-            return EvidenceChecker.checkEvidence(experiment, emulator.run(experiment))
+            return EvidenceChecker.checkEvidence(experiment, delegate.run(experiment))
                     .judgement();
         } catch (TargetException exception) {
             throw new AssertionError(exception);
@@ -99,14 +103,14 @@ final class SimulatedTarget {
             Run run = new Run(experiment, host, isFresh);
             isFresh = false;
             runs.add(run);
-            return behaviour.answer(run, emulator.run(experiment));
+            return behaviour.answer(run, delegate.run(experiment));
         }
 
         @Override
         public Optional<List<Evidence>> runProbe(org.ldfi.model.Probe probe) throws TargetException {
             isFresh = false;
             List<Evidence> traces = new ArrayList<>();
-            for (Evidence trace : emulator.runProbe(probe).orElseThrow()) {
+            for (Evidence trace : delegate.runProbe(probe).orElseThrow()) {
                 traces.add(probeBehaviour.answer(host, trace));
             }
             return Optional.of(traces);

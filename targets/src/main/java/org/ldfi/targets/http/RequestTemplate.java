@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.meshfile.YamlNode;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.InvalidRequestException;
 import org.ldfi.targets.http.proxy.Secrets;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -198,8 +199,8 @@ record RequestTemplate(
     private String getAttribute(Experiment experiment, String key) {
         String value = experiment.request().attributes().get(key);
         if (value == null) {
-            throw node.createError("the request template uses the attribute '" + key + "', which the request "
-                    + experiment.request().attributes() + " lacks");
+            throw new InvalidRequestException(node.createError("the request template uses the attribute '" + key
+                    + "', which the request " + experiment.request().attributes() + " lacks"));
         }
         return value;
     }
