@@ -4,14 +4,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.ldfi.targets.http.proxy.CallRecord;
 import org.ldfi.targets.http.proxy.IdleCommand;
 import org.ldfi.targets.http.proxy.LateCall;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the messages without a trace id that a system without requests keeps sending, such as polls. Thread-safe. */
 final class BackgroundCommands {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundCommands.class);
+
     /** A poll of every second comes in each such interval. */
     private static final Duration INTERVAL = Duration.ofMillis(1100);
 
@@ -19,6 +26,7 @@ final class BackgroundCommands {
     private static final Duration MIN_WATCH_TIME = Duration.ofSeconds(11);
 
     private final CallNames names;
+    private final Set<String> endlessNames = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean hasWatched = new AtomicBoolean();
     /** Whether a watch has lasted its whole time, and so has shown all that another would. */
     private volatile boolean hasCompleteWatch;
@@ -46,6 +54,31 @@ final class BackgroundCommands {
                 hasCompleteWatch = true;
             }
         }
+    }
+
+    /**
+     * Records a run without faults that was still making calls at its timeout. If its last is a message without a trace id that a
+     * complete watch has not explained, that is a gap.
+     */
+    void recordUnsettledRun(List<CallRecord> calls) {
+        CallRecord last = calls.stream()
+                .max(Comparator.comparingLong(CallRecord::endNanos))
+                .orElse(null);
+        if (hasCompleteWatch
+                && last != null
+                && last.callName().startsWith(last.instance() + ".")
+                && endlessNames.add(last.callName())) {
+            String gap = "the " + last.callName()
+                    + " messages go on after the timeout_ms of a request without faults, and the"
+                    + " idle system does not repeat their content. Raise timeout_ms or, if they are a poll, list it under 'ignore'";
+            LOGGER.warn("{}", gap);
+            names.traffic.addGap(gap);
+        }
+    }
+
+    /** Returns whether such a gap prevents a pass, and makes each run last until its timeout. */
+    boolean hasEndlessMessages() {
+        return !endlessNames.isEmpty();
     }
 
     /** Learns the polls whose period is at most {@code maxPeriod}. Returns true as soon as one is named {@code callName}. */

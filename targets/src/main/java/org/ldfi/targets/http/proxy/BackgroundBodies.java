@@ -11,26 +11,46 @@ final class BackgroundBodies {
     private static final int MAX_BODY_COUNT = 32;
 
     private final Map<String, Set<MessageContent>> idleBodiesByCall = new HashMap<>();
-    private final Map<String, Set<MessageContent>> laterBodiesByCall = new HashMap<>();
+    /** The samples are kept, because a later idle system may show which of their words are parts of ids. */
+    private final Map<String, Map<MessageContent, String>> laterSamplesByCall = new HashMap<>();
+
+    private final RandomIds randomIds;
+
+    BackgroundBodies(RandomIds randomIds) {
+        this.randomIds = randomIds;
+    }
 
     /** {@code isIdle} says that the system has served no request since its start. */
-    synchronized void addBody(MessageContent body, boolean isIdle) {
-        Map<String, Set<MessageContent>> bodiesByCall = isIdle ? idleBodiesByCall : laterBodiesByCall;
-        if (!isIdleBody(body)
-                && (bodiesByCall.size() < MAX_CALL_COUNT || idleBodiesByCall.containsKey(body.callName()))) {
-            Set<MessageContent> bodies = bodiesByCall.computeIfAbsent(body.callName(), name -> new HashSet<>());
-            if (!isIdle) {
-                bodies.removeIf(this::isIdleBody);
-            }
+    synchronized void addBody(String callName, String sample, boolean isIdle) {
+        MessageContent body = createContent(callName, sample, isIdle);
+        int callCount = isIdle ? idleBodiesByCall.size() : laterSamplesByCall.size();
+        if (isIdleBody(body) || (callCount >= MAX_CALL_COUNT && !idleBodiesByCall.containsKey(callName))) {
+            return;
+        }
+        if (isIdle) {
+            Set<MessageContent> bodies = idleBodiesByCall.computeIfAbsent(callName, name -> new HashSet<>());
             if (bodies.size() < MAX_BODY_COUNT) {
                 bodies.add(body);
+            }
+        } else {
+            Map<MessageContent, String> samples = laterSamplesByCall.computeIfAbsent(callName, name -> new HashMap<>());
+            if (samples.size() == MAX_BODY_COUNT) {
+                samples.values().removeIf(other -> isIdleBody(createContent(callName, other, false)));
+            }
+            if (samples.size() < MAX_BODY_COUNT) {
+                samples.put(body, sample);
             }
         }
     }
 
     /** Returns whether {@code callName} has had a body after a request that it had in no idle system. */
     synchronized boolean hasOtherBody(String callName) {
-        return !laterBodiesByCall.getOrDefault(callName, Set.of()).stream().allMatch(this::isIdleBody);
+        return !laterSamplesByCall.getOrDefault(callName, Map.of()).values().stream()
+                .allMatch(sample -> isIdleBody(createContent(callName, sample, false)));
+    }
+
+    private MessageContent createContent(String callName, String sample, boolean isIdle) {
+        return MessageContent.ofStructure(callName, randomIds.encodeIds(callName, sample, isIdle));
     }
 
     /** If the structure varies in an idle system too, as that of binary data does, the words decide. */

@@ -40,6 +40,9 @@ final class ByteStreamFaults extends ConnectionFaults {
     private boolean isExcluded;
 
     private boolean hasCommand;
+    /** Whether the caller has sent only session commands, whose replies are no attempts. */
+    private boolean isInHandshake = true;
+
     private boolean hasAttemptInTransaction;
 
     /** The latest reply to a poll. {@code run} is the run whose id it holds, or null. */
@@ -68,7 +71,14 @@ final class ByteStreamFaults extends ConnectionFaults {
     private int readCommands(ByteBuf bytes, @Nullable Run run) {
         int startIndex = 0;
         while (framer.getDialect() != Dialect.UNKNOWN && framer.readMessage(bytes)) {
-            Command command = commandNames.readCommand(framer.getDialect(), framer.takeSample());
+            String sample = framer.takeSample();
+            Command command = commandNames.readCommand(framer.getDialect(), sample);
+            if (command != null) {
+                isInHandshake = false;
+            } else if (isInHandshake && run == null && !instance.registry.hasServedRequest()) {
+                // Without requests, the handshake may never end, and a poll with such a command must still be learned.
+                command = CommandNames.parseSessionCommand(sample);
+            }
             if (command != null && !beginCommand(run, command)) {
                 return startIndex;
             }
@@ -92,9 +102,10 @@ final class ByteStreamFaults extends ConnectionFaults {
             return true;
         }
         String baseName = InjectionPoints.formatByteStreamName(instance.route.instance());
+        String callName = baseName + "." + command.name();
         MessageContent content = command.name().equals(CommandNames.UNKNOWN)
                 ? MessageContent.ofOpaqueBytes(baseName, command.sample())
-                : MessageContent.ofValues(baseName + "." + command.name(), command.sample());
+                : MessageContent.ofValues(callName, encodeIds(callName, command.sample()));
         // The COMMIT of a request has the same bytes as that of a poll.
         boolean endsTransaction = TRANSACTION_ENDS.contains(command.name());
         Attempt attempt = beginAttempt(
@@ -105,7 +116,7 @@ final class ByteStreamFaults extends ConnectionFaults {
         hasCommand = true;
         isPoll = instance.route.naming().getTraffic().isBackground(content);
         isExcluded = instance.route.naming().isIgnored(content.text());
-        awaitingCommand = command;
+        awaitingCommand = new Command(command.name(), content.detail());
         awaitReply(attempt);
         return applyInjection(attempt, true);
     }
@@ -129,7 +140,7 @@ final class ByteStreamFaults extends ConnectionFaults {
         String sample = MessageContent.readSample(bytes, 0);
         commandNames.readReply(sample);
         if (awaitingAttempts.isEmpty() && !(isExcluded && awaitingCommand != null)) {
-            awaitReply(beginDelivery(run, sample));
+            awaitReply(beginDelivery(run, sample, MessageContent.readReplySample(bytes)));
         }
         awaitingCommand = null;
         boolean arrives = awaitingAttempts.stream().allMatch(attempt -> applyInjection(attempt, false));
@@ -138,8 +149,11 @@ final class ByteStreamFaults extends ConnectionFaults {
     }
 
     /** Returns the attempt of bytes that answer no attempt of {@code run}, as those for a consumer that was waiting; or null. */
-    private @Nullable Attempt beginDelivery(@Nullable Run run, String sample) {
+    private @Nullable Attempt beginDelivery(@Nullable Run run, String sample, String replySample) {
         Command command = awaitingCommand;
+        if (isInHandshake && run != null && !isOpaque()) {
+            return null;
+        }
         boolean hasRunId = containsRunId(sample, run);
         if (command == null ? isOpaque() : command.name().equals(CommandNames.UNKNOWN)) {
             boolean isHandshake = framer.getDialect() == Dialect.TLS && !hasCommand;
@@ -152,7 +166,8 @@ final class ByteStreamFaults extends ConnectionFaults {
             return null;
         }
         String poll = command.name() + " " + MessageContent.extractWords(command.sample());
-        MessageContent content = MessageContent.ofStructure(deliveryName, poll + " " + sample);
+        MessageContent content = MessageContent.ofStructure(
+                deliveryName, poll + " " + encodeIds(deliveryName + " " + command.name(), replySample));
         // A poll that keeps reporting the state that a request has left delivers it once.
         Reply previous = instance.repliesByPoll.get(poll);
         if (previous != null

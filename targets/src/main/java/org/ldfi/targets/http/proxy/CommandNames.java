@@ -95,9 +95,19 @@ final class CommandNames {
         awaitsStatementId = false;
     }
 
-    private @Nullable Command readNamedCommand(String sample) {
+    /** Returns the message {@code sample} as a command if it is one only after another command, such as INFO; or else null. */
+    static @Nullable Command parseSessionCommand(String sample) {
+        String name = parseName(sample);
+        return SESSION_COMMANDS.contains(name) ? new Command(name, sample) : null;
+    }
+
+    private static String parseName(String sample) {
         Matcher matcher = COMMAND.matcher(sample);
-        String name = matcher.lookingAt() ? matcher.group(1).toLowerCase(Locale.ROOT) : UNKNOWN;
+        return matcher.lookingAt() ? matcher.group(1).toLowerCase(Locale.ROOT) : UNKNOWN;
+    }
+
+    private @Nullable Command readNamedCommand(String sample) {
+        String name = parseName(sample);
         return POOL_COMMANDS.contains(name) || (!hasCommand && SESSION_COMMANDS.contains(name))
                 ? null
                 : new Command(name, sample);

@@ -63,7 +63,17 @@ abstract class ConnectionFaults implements Tunnel.Filter {
 
     /** Returns the attempt of a message that has no reply and starts with {@code sample}, or null if it is none. */
     final @Nullable Attempt beginMessage(@Nullable Run run, String callName, String sample) {
-        return beginAttempt(run, MessageContent.ofValues(callName, sample), containsRunId(sample, run));
+        return beginAttempt(
+                run, MessageContent.ofValues(callName, encodeIds(callName, sample)), containsRunId(sample, run));
+    }
+
+    /** Returns {@code sample} with numbers for the {@link RandomIds} of the messages named {@code callName}. */
+    final String encodeIds(String callName, String sample) {
+        return instance.route
+                .naming()
+                .getTraffic()
+                .randomIds
+                .encodeIds(callName, sample, !instance.registry.hasServedRequest());
     }
 
     /**

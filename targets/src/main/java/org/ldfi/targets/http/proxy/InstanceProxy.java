@@ -3,7 +3,9 @@ package org.ldfi.targets.http.proxy;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2StreamChannel;
@@ -205,6 +207,12 @@ final class InstanceProxy {
         ChannelFuture connection = new Bootstrap()
                 .group(eventLoop)
                 .channel(NioSocketChannel.class)
+                // The first read of a reply is its sample, which must not depend on the sizes of earlier replies.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        route.protocol() == Protocol.TCP
+                                ? new FixedRecvByteBufAllocator(MessageContent.REPLY_READ_LENGTH)
+                                : null)
                 .handler(new ProtocolDetector.Buffer())
                 .connect(route.upstream());
         connection.addListener(result -> {

@@ -3,6 +3,7 @@ package org.ldfi.targets.http.proxy;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -16,6 +17,9 @@ public record MessageContent(String callName, String text, String detail) {
     /** How many bytes of a message are compared. */
     static final int SAMPLE_LENGTH = 4096;
 
+    /** How many bytes of a reply are read for its sample, in which each number or id counts as one byte. */
+    static final int REPLY_READ_LENGTH = 4 * SAMPLE_LENGTH;
+
     /** Letters that are no part of a hexadecimal or mixed id. */
     private static final Pattern WORD =
             Pattern.compile("(?<![a-z0-9])(?![a-f]++(?![a-z]))[a-z]{2,}+(?![0-9])", Pattern.CASE_INSENSITIVE);
@@ -24,7 +28,7 @@ public record MessageContent(String callName, String text, String detail) {
 
     private static final Pattern CONTROL_BYTE = Pattern.compile("[\0-\10]");
     /** A number, a time or an id. */
-    private static final Pattern VALUE = Pattern.compile("(?<![\\w.-])(?=[\\w.-]*[0-9])\\w[\\w.:-]*+");
+    private static final Pattern VALUE = Pattern.compile("(?<![\\w.-])(?=[\\w.-]*[0-9])-?\\w[\\w.:-]*+");
 
     private static final Pattern OPAQUE_TEXT = Pattern.compile(".* [0-9]+ bytes");
 
@@ -62,6 +66,17 @@ public record MessageContent(String callName, String text, String detail) {
     static void appendBytes(StringBuilder sample, ByteBuf bytes) {
         int byteCount = Math.min(bytes.readableBytes(), SAMPLE_LENGTH - sample.length());
         sample.append(bytes.toString(bytes.readerIndex(), byteCount, StandardCharsets.ISO_8859_1));
+    }
+
+    /** Returns the sample of a reply. Its end does not depend on the lengths of its values, which would change its last words. */
+    static String readReplySample(ByteBuf bytes) {
+        String reply = bytes.toString(0, Math.min(bytes.writerIndex(), REPLY_READ_LENGTH), StandardCharsets.ISO_8859_1);
+        int endIndex = SAMPLE_LENGTH;
+        Matcher value = VALUE.matcher(reply);
+        while (endIndex < reply.length() && value.find() && value.start() < endIndex) {
+            endIndex += value.end() - value.start() - 1;
+        }
+        return reply.substring(0, Math.min(endIndex, reply.length()));
     }
 
     /** Returns the sample of the bytes from {@code startIndex}. */

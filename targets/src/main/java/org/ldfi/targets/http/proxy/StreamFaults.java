@@ -214,8 +214,7 @@ final class StreamFaults extends ConnectionFaults {
             // A fault changes what a poll of a service's state returns.
             if (isFromCaller || (isSuccess && (hasRunId || !registry.hasServedFaults()))) {
                 String prefix = (isFromCaller ? "request " : "response ") + (hasRunId ? "with the id " : "");
-                traffic.bodies.addBody(
-                        MessageContent.ofStructure(callName, prefix + sample), !registry.hasServedRequest());
+                traffic.bodies.addBody(callName, prefix + sample, !registry.hasServedRequest());
             }
             return true;
         }

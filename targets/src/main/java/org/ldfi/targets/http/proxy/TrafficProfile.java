@@ -28,7 +28,8 @@ public final class TrafficProfile {
 
     private final Consumer<String> changeListener;
 
-    final BackgroundBodies bodies = new BackgroundBodies();
+    final RandomIds randomIds = new RandomIds();
+    final BackgroundBodies bodies = new BackgroundBodies(randomIds);
 
     /** Whether the trace context of some call has not identified its enclosing attempt. */
     volatile boolean hasUnknownCaller;

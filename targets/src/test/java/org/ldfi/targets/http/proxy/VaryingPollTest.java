@@ -1,0 +1,119 @@
+package org.ldfi.targets.http.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.Socket;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.ldfi.ExpectedFailure;
+
+/** What varies among the polls of an idle system does not make a poll the work of a request, and other words still do. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class VaryingPollTest {
+    @RegisterExtension
+    final ProxyFixture fixture = new ProxyFixture();
+
+    private final Random random = new Random(1);
+
+    @Test
+    void commandWithABase64IdIsAnAttemptOnlyIfItsPrefixDiffers() throws Exception {
+        assertThat(BackgroundCommandTest.listAttempts(
+                        fixture,
+                        formatCommands("lock_", 3),
+                        formatCommands("lock_", 200) + ", " + formatCommands("cart_", 1)))
+                .singleElement()
+                .satisfies(
+                        call -> assertThat(call.request().body().toStringUtf8()).contains("cart"));
+    }
+
+    @Test
+    void camelCaseNamesAreNoIds() throws Exception {
+        assertThat(BackgroundCommandTest.listAttempts(
+                        fixture,
+                        "SET CustomerAccounts 1, SET PurchaseOrderLog 1, SET CustomerAccounts 2, SET PurchaseOrderLog 2",
+                        "SET ShipmentRequests 1"))
+                .hasSize(1);
+    }
+
+    @Test
+    void sessionCommandThatTheIdleSystemRepeatsIsNoAttemptAfterAnotherCommand() throws Exception {
+        assertThat(BackgroundCommandTest.listAttempts(fixture, "INFO", "GET banner, INFO, INFO keyspace"))
+                .map(call -> call.request().body().toStringUtf8())
+                .containsExactly("cache.0.tcp.get GET banner", "cache.0.tcp.info INFO keyspace");
+    }
+
+    @Test
+    void handshakeReplyThatArrivesInARunIsNoAttempt() throws Exception {
+        assertThat(listAttemptsOfReply("INFO")).isEmpty();
+    }
+
+    /** A known issue: BullMQ's start sends such commands after its service is ready. No later run repeats the attempt, which is a gap. */
+    @Test
+    @ExpectedFailure
+    void replyToACommandOfTheStartIsNoAttempt() throws Exception {
+        assertThat(listAttemptsOfReply("HSET", "bull:mail:meta", "version", "6"))
+                .isEmpty();
+    }
+
+    @Test
+    void longReplyIsAnAttemptOnlyIfItsWordsDiffer() throws Exception {
+        assertThat(BackgroundCommandTest.listAttempts(
+                        fixture,
+                        "GET flags, " + formatInfo("master", 1),
+                        String.join(
+                                ", ",
+                                "GET flags",
+                                formatInfo("master", 12_345),
+                                formatInfo("master", -70),
+                                formatInfo("replica", 1))))
+                .singleElement()
+                .satisfies(
+                        call -> assertThat(call.request().body().toStringUtf8()).contains("replica"));
+    }
+
+    @Test
+    void bodyWithABase64IdIsAGapOnlyIfItsWordsDiffer() {
+        BackgroundBodies bodies = fixture.traffic.bodies;
+        // The idle system is watched only after runs have met the call.
+        for (int index = 0; index < 203; index++) {
+            bodies.addBody("flags.get", "{\"dark\":true,\"id\":\"" + generateId() + "\"}", index >= 200);
+        }
+        assertThat(bodies.hasOtherBody("flags.get")).isFalse();
+
+        bodies.addBody("flags.get", "{\"dark\":false,\"id\":\"" + generateId() + "\"}", false);
+        assertThat(bodies.hasOtherBody("flags.get")).isTrue();
+    }
+
+    /** Sends {@code command} before the first run, and its reply in that run. */
+    private List<CallRecord> listAttemptsOfReply(String... command) throws Exception {
+        ProxyFixture.Instance cache = fixture.startInstance("cache.0", Protocol.TCP);
+        Socket caller = cache.connectCaller();
+        Socket handler = cache.acceptCaller();
+        Sockets.passText(caller, handler, CommandNamesTest.formatResp(command));
+        fixture.beginRun();
+        Sockets.passText(handler, caller, ":1\r\n");
+        return fixture.endRun().getCalls();
+    }
+
+    private static String formatInfo(String role, int value) {
+        return "INFO=role:" + role + ("\r\nused_memory:" + value).repeat(400);
+    }
+
+    private String formatCommands(String keyPrefix, int commandCount) {
+        return IntStream.range(0, commandCount)
+                .mapToObj(index -> "SET " + keyPrefix + generateId() + " 1")
+                .collect(Collectors.joining(", "));
+    }
+
+    private String generateId() {
+        byte[] bytes = new byte[16];
+        random.nextBytes(bytes);
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+}
