@@ -40,4 +40,5 @@ Behaviours, the table of watches, the repeats before the verdict and the journal
 
 - **Control runs were taken to be cheap.** With 64 experiments in progress on one copy, each waited behind all of them, and no finding was reported for four minutes. They now go first.
 - **A failure before the window was taken to contradict the passes.** On a busy machine, late work came before the check, and a deterministic defect was flaky.
+- **A check that begins to pass was taken to be explained by that.** A duplicate that left its queue then passed. It is now a coverage gap.
 - **A failure with a stall was taken to need no explanation.** Passes on new systems then refuted the failure of every seventh request.

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -267,6 +268,42 @@ class PassEvidenceIT extends CampaignTestBase {
 
             assertThat(factory.openTarget().run(createExperiment("b")).notes().otherPoints())
                     .contains(Fault.parse("error:store.get.item._@2"));
+        }
+    }
+
+    /** A worker of a cluster gets only the services file, and not the requests of {@code --requests}. */
+    @Test
+    @ExpectedFailure
+    void aWorkerThatHasRunOnlyOneRequestSeesThatItsFaultBreaksAnother() throws Exception {
+        try (TargetFactory factory = createFactory(
+                formatFile("poisoned_cache", ONE_RUN).replace("late_window_ms: 2000", "late_window_ms: 0"))) {
+            assertThat(judgePlan(factory, "a", ERROR).outcome()).isEqualTo(Outcome.VIOLATION);
+        }
+    }
+
+    /** The check fails in the first process only, which stops while it repeats that check. */
+    @Test
+    @ExpectedFailure
+    void aFailureThatAnInterruptedProcessHasSeenPreventsAPass() throws Exception {
+        Path failureFile = directory.resolve("failed");
+        String text = formatFile(
+                "retry_budget",
+                ONE_RUN
+                        + "expect: {command: 'test -z \"$LDFI_FAULTS\" -o -e %s/resumed || { touch %s; exit 1; }'}"
+                                .formatted(directory, failureFile));
+        Path state = Files.createDirectory(directory.resolve("state"));
+        try (TargetFactory factory = createFactory(text);
+                TaskGroup tasks = new TaskGroup()) {
+            factory.deferLateWork().orElseThrow().beginSearch(state, false);
+            tasks.submitTask(() -> judgePlan(factory, "b", ERROR));
+            Awaitility.await().atMost(Duration.ofMinutes(5)).until(() -> Files.exists(failureFile));
+        }
+        Files.createFile(directory.resolve("resumed"));
+
+        try (TargetFactory factory = createFactory(text)) {
+            factory.deferLateWork().orElseThrow().beginSearch(state, true);
+
+            assertThat(judgePlan(factory, "b", ERROR).outcome()).isNotEqualTo(Outcome.PASS);
         }
     }
 
