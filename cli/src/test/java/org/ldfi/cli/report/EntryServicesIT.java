@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.problem.Problem;
@@ -81,6 +82,38 @@ class EntryServicesIT {
                 .containsIgnoringWhitespaces("1 unknown, 0 resolved", "uses the attribute 'service'");
         assertThat(obsolete.invocation().assertExitCode(ExitCode.OK).out())
                 .containsIgnoringWhitespaces("1 unknown, 0 resolved", "with no fault injected");
+    }
+
+    @Test
+    @ExpectedFailure(isIntermittent = true)
+    void findingWhoseCallWasRemovedIsResolved() {
+        assertThat(runAfterRemovingTheCall(1)).contains("0 unknown, 1 resolved");
+    }
+
+    @Test
+    @ExpectedFailure
+    void rerunWhoseCallWasRemovedFailsNoBuild() {
+        assertThat(runAfterRemovingTheCall(0)).contains("1 unknown, 0 resolved");
+    }
+
+    private String runAfterRemovingTheCall(int maxFaults) {
+        Path baseline = runRequest("baseline", "required", "callee", "stock", "--max-faults=1")
+                .path();
+        Path file =
+                writeServices("{service: shop, path: /optional/store}\nrequests: [{callee: stock}]", "shop", "store");
+        return new Campaigns(root)
+                .run(
+                        "removed",
+                        "--services",
+                        file,
+                        "--fault-kinds=error",
+                        "--max-faults",
+                        maxFaults,
+                        "--baseline",
+                        baseline)
+                .invocation()
+                .assertExitCode(ExitCode.OK)
+                .out();
     }
 
     /** Runs a campaign on one request, whose only attribute names the service that shop calls. */

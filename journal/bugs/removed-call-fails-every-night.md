@@ -1,0 +1,7 @@
+# Removing a call from real services leaves the next night without a verdict
+
+- **Found by:** the test of `obsolete-request-fails-every-night`.
+- **Symptom:** With `--baseline`, a correct system ends as `flaky`: a fault "did not fire, since no run made its call".
+- **Cause:** The warm start runs the baseline's sets, and a fault that never fires is no pass. The rerun of a finding outside the scope has no answer for the same reason.
+- **Fix:** None yet.
+- **Test:** `EntryServicesIT.findingWhoseCallWasRemovedIsResolved` and `rerunWhoseCallWasRemovedFailsNoBuild`.
