@@ -182,7 +182,10 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         List<Observation> runs = new ArrayList<>();
         Set<String> strayPaths = new HashSet<>();
         boolean isUniform = true;
-        while (runs.size() < (bed.hasRareCall ? RARE_CALL_RUN_COUNT : countRequiredRuns(runs, isUniform))
+        while (runs.size()
+                        < (bed.hasRareCall && !bed.backgroundCommands.hasEndlessMessages()
+                                ? RARE_CALL_RUN_COUNT
+                                : countRequiredRuns(runs, isUniform))
                 || mayHideRace(runs)) {
             Observation run = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
             if (run.failure() != null && runs.size() >= countRequiredRuns(runs, isUniform)) {

@@ -300,6 +300,9 @@ final class RunExecutor {
         if (failure == null && mode != RunMode.EXPLORATORY && mode != RunMode.HELD) {
             settleTimes.addRun(run.getId(), new SettleTimes.EndedRun(experiment, settleTime, isSettled, pausedNanos));
         }
+        if (!isSettled && !hasFaults && failure == null) {
+            backgroundCommands.recordUnsettledRun(run.getRecord().getCalls());
+        }
         return new Transcript(
                 responses,
                 failure,
