@@ -97,6 +97,8 @@
           <protocVersion>4.36.2</protocVersion>
           <!-- The class of a removed message stays here and does not compile, so each release has its own directory. -->
           <outputDirectory>${project.build.directory}/generated-sources/protobuf-${project.version}</outputDirectory>
+          <!-- The plugin's cache does not notice a new output directory, and would leave it empty. -->
+          <incrementalCompilation>false</incrementalCompilation>
           <failOnMissingSources>false</failOnMissingSources>
           <failOnMissingTargets>false</failOnMissingTargets>
           <importPaths>
