@@ -10,3 +10,5 @@
 - **Cost:** Fault ids that held a credential change. Calls that differ only in such a parameter share a name, unless they race: then a CRC of the word that differs tells
   them apart, against which a weak password could be guessed. A process remembers its
   last 4,096 saved tokens, and cannot recognize one in a path before a step has saved it.
+
+The masking of call names was [undone](masked-call-names-merge-calls.md), so that part is open.

@@ -133,7 +133,7 @@ class OutputDirectoryTest {
 
         CampaignResult result = CampaignDirectory.open(output).readResult();
         assertThat(result.stopReason()).isEqualTo(StopReason.CLUSTER_UNAVAILABLE);
-        assertThat(result.findings()).hasSize(4);
+        assertThat(result.findings()).hasSize(5);
         assertThat(runLdfi("experiments", output.resolve("earlier-1")).out().lines())
                 .hasSize(1);
     }

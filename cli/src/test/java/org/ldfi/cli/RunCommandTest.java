@@ -38,7 +38,7 @@ class RunCommandTest {
     void campaignFindsTheExpectedSetsAndEveryFindingReplays() {
         CommandResult run = runLdfi("run", EXAMPLE, "--output", output).assertExitCode(ExitCode.FINDINGS);
 
-        assertThat(run.out()).contains("BUGS FOUND: 4 findings, complete up to 3 faults");
+        assertThat(run.out()).contains("BUGS FOUND: 5 findings, complete up to 3 faults");
         assertThat(runLdfi("fault-sets", output).out()).isEqualTo(readExpectedSets("example"));
         for (FindingRecord finding : readResult().findings()) {
             assertThat(finding.replay()).endsWith(" " + finding.id());

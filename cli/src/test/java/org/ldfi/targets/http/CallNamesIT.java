@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.RunNotes;
@@ -118,6 +119,21 @@ class CallNamesIT extends HttpTargetTestBase {
 
         assertThat(List.of(judgeFaults(factory, faults.get(0)), judgeFaults(factory, faults.get(1))))
                 .containsExactlyInAnyOrder(Outcome.PASS, Outcome.VIOLATION);
+    }
+
+    @Test
+    @ExpectedFailure
+    void sequentialCallsKeepTheirNumbersIfOnlyAHeaderSwapsItsValues() throws Exception {
+        AtomicInteger requestCount = new AtomicInteger();
+        services.addService("entry", "", call -> {
+            int keyIndex = requestCount.getAndIncrement() % 2;
+            int firstStatus = sendCall(call, services.resolveTarget("a/x"), "key" + keyIndex, "");
+            sendCall(call, services.resolveTarget("a/x"), "key" + (1 - keyIndex), "");
+            return firstStatus;
+        });
+        services.addService("a", "", call -> 200);
+
+        assertThat(listErrorFaults(runExperiment(createFactory()))).contains("error:a.post.x@1");
     }
 
     @Test

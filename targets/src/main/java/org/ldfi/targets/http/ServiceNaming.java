@@ -142,19 +142,13 @@ final class ServiceNaming implements CallNaming {
     private String formatBaseName(String method, String target) {
         PathGlob route = findGlob(routes, target);
         String path = route == null
-                ? VaryingText.maskText(
-                        maskCredentials(UUID_PARAMETER.matcher(target).replaceAll("")))
+                ? VaryingText.maskText(UUID_PARAMETER.matcher(target).replaceAll(""))
                 : route.text();
         String callName = SEPARATORS
                 .matcher(instance.service().name() + "/" + method.toLowerCase(Locale.ROOT) + "/" + path)
                 .replaceAll(".");
         String trimmed = callName.endsWith(".") ? callName.substring(0, callName.length() - 1) : callName;
         return names.applyMasks(UNSAFE_CHARACTER.matcher(trimmed).replaceAll(VaryingText.MASK));
-    }
-
-    /** A credential keeps its dots, so that its call has the name that masks for a generated value would give. */
-    private static String maskCredentials(String target) {
-        return Secrets.maskCredentials(target, value -> value.replaceAll("[^.]+", VaryingText.MASK));
     }
 
     private static @Nullable PathGlob findGlob(List<PathGlob> globs, String target) {
