@@ -166,7 +166,8 @@ final class SubmissionOptions {
         long budget = campaignOptions.getMaxExperiments();
         boolean isAffordable =
                 budget == 0 || warm.warmStart().size() + warm.warmProbes().size() <= budget / 2;
-        return isAffordable ? warm : cold;
+        // On real services, a guess whose call no longer exists never fires, which would prevent a verdict.
+        return isAffordable && !offered.equals(OfferedKinds.PROXIED) ? warm : cold;
     }
 
     private CampaignDefinition createDefinition(SearchOptions options, PinnedTarget.Builder target) {

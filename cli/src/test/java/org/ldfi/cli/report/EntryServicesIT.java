@@ -85,7 +85,6 @@ class EntryServicesIT {
     }
 
     @Test
-    @ExpectedFailure(isIntermittent = true)
     void findingWhoseCallWasRemovedIsResolved() {
         assertThat(runAfterRemovingTheCall(1)).contains("0 unknown, 1 resolved");
     }
