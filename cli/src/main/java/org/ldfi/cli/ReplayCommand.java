@@ -16,6 +16,7 @@ import org.ldfi.report.text.Formats;
 import org.ldfi.report.trace.Trace;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
+import org.ldfi.targets.http.proxy.Secrets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -104,9 +105,10 @@ final class ReplayCommand extends Subcommand {
         return ExitCode.FINDINGS;
     }
 
-    /** A check of real services may print a count that depends on earlier runs.  */
+    /** A check of real services may print a count that depends on earlier runs. Releases before 0.4.0 stored its credentials. */
     private static boolean differsOnlyInCounts(FindingRecord finding, Judgement judgement) {
-        return judgement.isRealTime() && maskNumbers(finding.reason()).equals(maskNumbers(judgement.reason()));
+        return judgement.isRealTime()
+                && maskNumbers(Secrets.maskCredentials(finding.reason())).equals(maskNumbers(judgement.reason()));
     }
 
     private static String maskNumbers(String reason) {

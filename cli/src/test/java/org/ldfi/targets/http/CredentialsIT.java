@@ -27,7 +27,7 @@ class CredentialsIT {
     void onlyTheNameOfACallShowsItsCredentialsAndItsFindingReplays() throws IOException {
         Path output = directory.resolve("out");
 
-        assertThat(collectTexts(output).replaceAll("store\\.get\\.stock\\.[\\w.=-]+", ""))
+        assertThat(collectTexts(output).replaceAll("store\\.get\\.stock\\.[\\w.=\\\\-]+", ""))
                 .doesNotContain("Leaked");
 
         assertThat(runLdfi("fault-sets", output).out().lines())
