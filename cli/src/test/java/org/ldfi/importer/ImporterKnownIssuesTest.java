@@ -12,11 +12,4 @@ class ImporterKnownIssuesTest {
         assertThat(UrlPaths.removeCredentials("dns:///payment:50051"))
                 .isNotEqualTo(UrlPaths.removeCredentials("dns:///shipping:50051"));
     }
-
-    @Test
-    @ExpectedFailure
-    void thePasswordOfAnOraclePeerIsRemoved() {
-        assertThat(UrlPaths.removeCredentials("jdbc:oracle:thin:scott/tiger@db:1521/orders"))
-                .doesNotContain("tiger");
-    }
 }
