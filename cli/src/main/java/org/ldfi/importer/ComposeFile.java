@@ -3,7 +3,6 @@ package org.ldfi.importer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * The parts of a Compose file that matter to a services file, with variables substituted.
@@ -11,7 +10,6 @@ import java.util.regex.Pattern;
  * @param isPartial whether {@code include}, {@code extends} or {@code env_file} refers to definitions that were not read
  */
 record ComposeFile(List<Service> services, boolean isPartial) {
-    private static final Pattern LONG_ID = Pattern.compile("(?=\\p{Alpha}*+\\d)\\p{Alnum}{12}");
 
     /**
      * @param image without its tag; empty if the file names none
@@ -39,8 +37,7 @@ record ComposeFile(List<Service> services, boolean isPartial) {
             String sourceText) {
         /** Returns whether a draft may hold the URL path {@code path}. A part that a variable supplies, or a long id, may be a token. */
         boolean mayCopyPath(String path) {
-            return path.equals("/")
-                    || (sourceText.contains(path) && !LONG_ID.matcher(path).find());
+            return path.equals("/") || (sourceText.contains(path) && !UrlPaths.mayHoldToken(path));
         }
 
         boolean usesHostNetwork() {

@@ -56,6 +56,9 @@ final class TraceDrafter {
 
     private final Map<String, Observed> services = new TreeMap<>();
 
+    /** The name of each peer whose host cannot be told from its credentials. */
+    private final Map<String, String> unknownPeerNames = new TreeMap<>();
+
     private TraceDrafter() {}
 
     static Draft createDraft(List<TraceSpan> spans, String sourceName) {
@@ -137,7 +140,7 @@ final class TraceDrafter {
     /** Adds the callee that only {@code span} shows. */
     private void addUntracedCall(TraceSpan span) {
         String store = span.findTag(STORE_KEYS);
-        String peer = UrlPaths.removeCredentials(
+        String peer = getPeerName(
                 span.findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname"));
         if (peer.isEmpty() && EMBEDDED_DATABASES.contains(store)) {
             return;
@@ -153,6 +156,13 @@ final class TraceDrafter {
             getService(callee).isStore |= usesTcp;
         }
         addCall(span.service(), callee, usesTcp);
+    }
+
+    private String getPeerName(String peer) {
+        return UrlPaths.removeCredentials(peer).orElseGet(() -> {
+            String suffix = unknownPeerNames.isEmpty() ? "" : "-" + (unknownPeerNames.size() + 1);
+            return unknownPeerNames.computeIfAbsent(peer, key -> "unknown-peer" + suffix);
+        });
     }
 
     private void addCall(String caller, String callee, boolean isStore) {
@@ -215,6 +225,13 @@ final class TraceDrafter {
         Optional<String> path = UrlPaths.findPath(
                 entry.findTag("url.path", "http.target", "http.path", "url.full", "http.url", "http.uri"));
         boolean hasMethod = HTTP_METHODS.contains(method);
+        if (path.filter(UrlPaths::mayHoldToken).isPresent()) {
+            return new Draft.Request(
+                    names.getName(entry.service()),
+                    hasMethod ? method : "GET",
+                    "/",
+                    "This request began the largest trace. Check its method, and add its path, which may hold a token, and its query, headers and body.");
+        }
         return new Draft.Request(
                 names.getName(entry.service()),
                 hasMethod ? method : "GET",

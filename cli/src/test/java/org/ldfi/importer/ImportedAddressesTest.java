@@ -53,6 +53,9 @@ class ImportedAddressesTest {
             postgres://app:hunter2@store:5432/shop     | store
             https://store/v1?key=hunter2               | store
             app:a@hunter2@tcp(store:3306)/shop         | store
+            scott/hunter2@store                        | store
+            redis://:hunter2==@store:6379              | store
+            dns:///store:50051                         | store
             Server=store;Password=a@hunter2            | store
             https://store/v1?password=a@hunter2        | unknown-peer
             """)
@@ -64,6 +67,20 @@ class ImportedAddressesTest {
                 """.formatted(peer)))
                 .contains("\n  " + expectedName + ":\n")
                 .doesNotContainIgnoringCase("hunter2");
+    }
+
+    @Test
+    void tokenInATracedPathIsNotCopiedAndUnparsedPeersStayDifferent() throws IOException {
+        assertThat(importText("""
+                [{"traceId": "000000000000000a", "id": "000000000000000a", "kind": "SERVER", "localEndpoint": {"serviceName": "web"},
+                  "tags": {"http.method": "GET", "http.path": "/play/eyJhbGci.eyJzdWIi.hunter2/list"}},
+                 {"traceId": "000000000000000a", "id": "000000000000000b", "parentId": "000000000000000a", "kind": "CLIENT",
+                  "localEndpoint": {"serviceName": "web"}, "tags": {"peer.service": "https://a/?password=a@hunter2"}},
+                 {"traceId": "000000000000000a", "id": "000000000000000c", "parentId": "000000000000000a", "kind": "CLIENT",
+                  "localEndpoint": {"serviceName": "web"}, "tags": {"peer.service": "https://b/?password=a@hunter2"}}]
+                """))
+                .contains("may hold a token", "\n  unknown-peer:\n", "\n  unknown-peer-2:\n")
+                .doesNotContain("hunter2");
     }
 
     /** Returns all that the import writes and prints. */

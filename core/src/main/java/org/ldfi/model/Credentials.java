@@ -13,7 +13,7 @@ public final class Credentials {
 
     /** Matches a name with its separator, and then a value without delimiters as a group, or else nothing before a quote or bracket. */
     private static final Pattern CREDENTIAL = Pattern.compile("""
-            (?i:%s[\\w-]{0,30}+) (?:
+            (?i:%s(?:[\\w.\\[\\]-]|%%(?:25)?5[bd]){0,30}+) (?:
                 \\\\*+["']\\s*+:\\s*+ (?: (?=[\\[{]|\\\\*+["']) | (?!(?:null|true|false)\\b)([^,\\s}\\]]++) )
               | (?:=|:\\s*+) (?=\\\\*+["'])
               | = ([^&;\\s"]++)

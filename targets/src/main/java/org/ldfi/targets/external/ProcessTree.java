@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -16,6 +17,9 @@ import java.util.concurrent.locks.LockSupport;
  * <p>The process leads a new session, which also holds children that have been orphaned or have a process group of their own. A
  * watchdog shell, in another session, kills them when its standard input, a pipe from this JVM, reaches end of file. Without
  * {@code setsid} (macOS), the watchdog signals the process alone and {@link #close} signals its descendants.
+ *
+ * <p>If this JVM ends without {@link #close}, the watchdog also finds the processes that have left the session: by an environment variable
+ * that the tree inherits, and as children of those that it has found.
  *
  * <p>The watchdog starts first. This JVM may be killed before it has sent the pid, so on Linux the process also writes
  * its pid to that pipe, and does not run the command if the watchdog has already exited.
@@ -29,15 +33,21 @@ public final class ProcessTree implements AutoCloseable {
             trap '' INT TERM HUP
             echo
             read -r pid || exit
-            is_closing=
+            is_closing= level= members=
             while read -r line; do
               case $line in
                 TERM) kill -s TERM -- "-$pid" || command -v setsid >/dev/null || kill -s TERM "$pid" ;;
                 CLOSE) is_closing=1 ;;
               esac
             done
+            list_pids() { grep -lsE "$1" /proc/[0-9]*/"$2" | cut -d / -f 3; }
+            [ "$is_closing" ] || level=$(list_pids "\\) . [0-9]+ [0-9]+ $pid [^)]*$" stat; list_pids "$0=" environ)
+            while [ "$level" ]; do
+              members="$members $level"
+              level=$(list_pids "\\) . ($(echo $level | tr ' ' '|')) [^)]*$" stat)
+            done
             kill -s KILL -- "-$pid" || command -v setsid >/dev/null || kill -s KILL "$pid"
-            [ "$is_closing" ] || kill -s KILL $(grep -ls ") . [0-9]* [0-9]* $pid [^)]*$" /proc/[0-9]*/stat | cut -d / -f 3)
+            kill -s KILL $members
             """;
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
@@ -51,7 +61,9 @@ public final class ProcessTree implements AutoCloseable {
     }
 
     public static ProcessTree start(ProcessBuilder builder) throws IOException {
-        Process watchdog = new ProcessBuilder("sh", "-c", SESSION_SCRIPT, "sh", "sh", "-c", WATCHDOG_SCRIPT)
+        String markerName = "LDFI_PROCESS_TREE_" + UUID.randomUUID().toString().replace('-', '_');
+        builder.environment().put(markerName, "1");
+        Process watchdog = new ProcessBuilder("sh", "-c", SESSION_SCRIPT, "sh", "sh", "-c", WATCHDOG_SCRIPT, markerName)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         List<String> command = new ArrayList<>(List.of("sh", "-c", SESSION_SCRIPT, "sh"));

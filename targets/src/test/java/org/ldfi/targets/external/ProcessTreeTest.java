@@ -7,13 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.awaitility.core.ConditionTimeoutException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 
 @Timeout(120)
 class ProcessTreeTest {
@@ -45,19 +42,9 @@ class ProcessTreeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'', -", "timeout 600, ''"})
+    @CsvSource({"'', -", "timeout 600, ''", "setsid, ''", "setsid --fork, ''", "env -i setsid, ''"})
     void aTreeEndsWhenItsJvmIsKilled(String wrapper, String groupPrefix) throws Exception {
         assertEndsWithJvm(wrapper, groupPrefix);
-    }
-
-    @Test
-    @ExpectedFailure
-    void aChildInItsOwnSessionEndsWhenItsJvmIsKilled() throws Exception {
-        try {
-            assertEndsWithJvm("setsid", "");
-        } catch (ConditionTimeoutException e) {
-            throw new AssertionError("the child still runs", e);
-        }
     }
 
     private static void assertEndsWithJvm(String wrapper, String groupPrefix) throws Exception {
@@ -67,7 +54,7 @@ class ProcessTreeTest {
                         "-cp",
                         System.getProperty("java.class.path"),
                         ProcessTreeTest.class.getName(),
-                        wrapper + " sh -c 'echo $$; exec sleep 600'; true")
+                        wrapper + " sh -c 'echo $$; exec sleep 600'; sleep 600")
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         ProcessHandle target =

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class SecretsTest {
@@ -52,6 +53,8 @@ class SecretsTest {
             {'secret_key': 'a b'} { token: 'c' }          | {'secret_key': '***'} { token: '***' }
             password="a b" n=1                            | password="***" n=1
             /a?next=%2Fb%3Ftoken%3Dc%26n%3D1              | /a?next=%2Fb%3Ftoken%3D***%26n%3D1
+            user[password]=a&user[name]=b&session.id=c    | user[password]=***&user[name]=b&session.id=***
+            user%5Bpassword%5D=a&session%5Bid%5D=b        | user%5Bpassword%5D=***&session%5Bid%5D=***
             Authorization: Bearer abc                     | Authorization: Bearer ***
             invalid token: expired; token=${env.NAME}     | invalid token: expired; token=${env.NAME}
             """)
@@ -91,5 +94,31 @@ class SecretsTest {
         Secrets.addSecret("HEADER", "Bearer zzTokenzz");
         assertThat(Secrets.maskSecrets("/zq/zqueue Bearer? zzTokenzz"))
                 .isEqualTo("/${env.REGION}/zqueue Bearer? ${env.HEADER}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%22", "%253D", "\\n", "%5Ct", "\\u003d"})
+    void shortValueIsMaskedAfterAnEscape(String escape) {
+        Secrets.addSecret("SHORT_PASSWORD", "zq8xw7v");
+
+        assertThat(Secrets.maskSecrets(escape + "zq8xw7v 22zq8xw7v"))
+                .isEqualTo(escape + "${env.SHORT_PASSWORD} 22zq8xw7v");
+    }
+
+    @Test
+    void valueOfManyKilobytesIsMaskedOnlyWhereItIsWhole() {
+        String alphabet = "{}[]:,\"\\%25a";
+        String value = new Random(2)
+                .ints(30_000, 0, alphabet.length())
+                .mapToObj(index -> alphabet.substring(index, index + 1))
+                .collect(Collectors.joining("", "L", "Z"));
+        EncodedValuePattern pattern = new EncodedValuePattern(value);
+        String otherText = value.replace('Z', 'Y');
+
+        assertThat(pattern.replaceAll(otherText + value, "*")).isEqualTo(otherText + "*");
+        assertThat(pattern.replaceAll(URLEncoder.encode(value, StandardCharsets.UTF_8), "*"))
+                .isEqualTo("*");
+        assertThat(pattern.replaceAll(JsonMapper.shared().writeValueAsString(value), "*"))
+                .isEqualTo("\"*\"");
     }
 }
