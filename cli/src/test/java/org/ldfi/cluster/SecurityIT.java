@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import static org.ldfi.cluster.TestCluster.TIMEOUT;
 
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
@@ -139,14 +141,18 @@ class SecurityIT {
                         cluster.getDirectory().loadCredentials(Role.CLIENT).createSslContext(EnumSet.allOf(Role.class)))
                 .build();
         Map.of(coordinator.metricsPort(), "ldfi_cluster_live_workers 1.0", workerPort, "ldfi_worker_connected 1.0")
-                .forEach((port, expectedLine) -> await().atMost(TIMEOUT)
-                        .ignoreExceptionsInstanceOf(IOException.class)
-                        .untilAsserted(() -> {
-                            assertThat(fetchPage(http, port, "/metrics").body())
-                                    .contains(expectedLine, "jvm_memory_used_bytes");
-                            assertThat(fetchPage(http, port, "/health").statusCode())
-                                    .isEqualTo(200);
-                        }));
+                .forEach((port, expectedLine) -> {
+                    // The node may still be starting. Once its port is open, no request may fail.
+                    await().atMost(TIMEOUT)
+                            .ignoreException(ConnectException.class)
+                            .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+                    await().atMost(TIMEOUT).untilAsserted(() -> {
+                        assertThat(fetchPage(http, port, "/metrics").body())
+                                .contains(expectedLine, "jvm_memory_used_bytes");
+                        assertThat(fetchPage(http, port, "/health").statusCode())
+                                .isEqualTo(200);
+                    });
+                });
     }
 
     private static HttpResponse<String> fetchPage(HttpClient http, int port, String path) throws Exception {

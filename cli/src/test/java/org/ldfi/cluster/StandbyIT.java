@@ -123,12 +123,12 @@ class StandbyIT {
         }
     }
 
-    private static boolean hasState(ClusterReport report, String name, String state) {
+    static boolean hasState(ClusterReport report, String name, String state) {
         return report.nodes().stream()
                 .anyMatch(node -> node.name().equals(name) && node.state().equals(state));
     }
 
-    private static List<String> listVoters(ClusterReport report) {
+    static List<String> listVoters(ClusterReport report) {
         return report.nodes().stream()
                 .filter(node -> node.role().equals("coordinator"))
                 .map(ClusterReport.Node::name)

@@ -18,7 +18,7 @@ import org.ldfi.solver.SearchOptions;
 
 /** Shared state that a target declares. */
 class InferredStateTest {
-    private static final int REQUEST_COUNT = 12;
+    private static final int REQUEST_COUNT = 1300;
 
     @Test
     void rateLimitThatChangesOnlyAResultIsLearned() throws InterruptedException {
