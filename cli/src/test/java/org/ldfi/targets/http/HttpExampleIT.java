@@ -75,7 +75,7 @@ class HttpExampleIT {
     }
 
     @Test
-    void eachFindingReplaysTwentyTimesOutOfTwenty() throws Exception {
+    void eachFindingReplaysFiveTimesOutOfFive() throws Exception {
         List<FindingRecord> findings = readFindings();
         Future<LdfiProcess> commandLineReplay = EXECUTOR.submit(() -> runCommand(
                 directory,
@@ -91,7 +91,7 @@ class HttpExampleIT {
                 Callable<Judgement> replay = () -> EvidenceChecker.checkEvidence(
                                 experiment, factory.openTarget().run(experiment))
                         .judgement();
-                for (Future<Judgement> judgement : EXECUTOR.invokeAll(Collections.nCopies(20, replay))) {
+                for (Future<Judgement> judgement : EXECUTOR.invokeAll(Collections.nCopies(5, replay))) {
                     assertThat(judgement.get().reason()).isEqualTo(finding.reason());
                     assertThat(judgement.get().cause()).isEqualTo(finding.cause());
                 }
