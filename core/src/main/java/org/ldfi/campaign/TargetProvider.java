@@ -1,5 +1,6 @@
 package org.ldfi.campaign;
 
+import org.ldfi.model.CampaignContext;
 import java.util.Map;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.model.Target;
@@ -20,6 +21,9 @@ public interface TargetProvider {
     interface Factory extends AutoCloseable {
         /** Returns an instance that has run nothing. The caller closes it. */
         Target openTarget() throws TargetException;
+
+        /** Gives the targets their {@code campaign}, before any is opened for it. */
+        default void joinCampaign(CampaignContext campaign) {}
 
         /**
          * Returns checksums, by name, of the build that has just run an experiment.

@@ -1,5 +1,6 @@
 package org.ldfi.targets;
 
+import org.ldfi.model.CampaignContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,9 @@ public interface TargetFactory extends AutoCloseable {
 
     /** Names all requests of the campaign, for a target whose experiments also send the other ones. */
     default void setSampledRequests(List<Request> requests) {}
+
+    /** Gives the targets their {@code campaign}, before any is opened for it. */
+    default void joinCampaign(CampaignContext campaign) {}
 
     /** Returns how many experiments can run at once in this process, if the system under test limits that. */
     default OptionalInt getMaxConcurrency() {

@@ -175,9 +175,7 @@ class PassEvidenceIT extends CampaignTestBase {
         assertConcurrentViolations("cold_late_violation", ERROR);
     }
 
-    /** Only the first run of a shared window is on new processes. */
     @Test
-    @ExpectedFailure(isIntermittent = true)
     void theLateWorkOfAFirstRequestIsSeenForEachOfSeveralConcurrentPairs() throws Exception {
         assertConcurrentViolations("cold_late_violation --pair", ERROR, "error:backup.get.item@1");
     }
@@ -271,40 +269,24 @@ class PassEvidenceIT extends CampaignTestBase {
         }
     }
 
-    /** A worker of a cluster gets only the services file, and not the requests of {@code --requests}. */
-    @Test
-    @ExpectedFailure
-    void aWorkerThatHasRunOnlyOneRequestSeesThatItsFaultBreaksAnother() throws Exception {
-        try (TargetFactory factory = createFactory(
-                formatFile("poisoned_cache", ONE_RUN).replace("late_window_ms: 2000", "late_window_ms: 0"))) {
-            assertThat(judgePlan(factory, "a", ERROR).outcome()).isEqualTo(Outcome.VIOLATION);
+    @ParameterizedTest
+    @CsvSource({"leaking_pool, a later request without faults fails", "overflowing_buffer, violated"})
+    void aLastingFailureThatNeedsTheFaultInSeveralRequestsFailsTheSet(String role, String expectedReason) throws Exception {
+        try (TargetFactory factory = createFactory(formatFile(role, KEYED_CHECK))) {
+            assertFailure(judgePlan(factory, "b", ERROR), Outcome.VIOLATION, expectedReason);
+            // The search confirms a finding by a second experiment.
+            assertFailure(judgePlan(factory, "b", ERROR), Outcome.VIOLATION, expectedReason);
         }
     }
 
-    /** The check fails in the first process only, which stops while it repeats that check. */
+    /** The check of a run is repeated only in its window. It fails there once, while earlier runs may have left work in the system. */
     @Test
-    @ExpectedFailure
-    void aFailureThatAnInterruptedProcessHasSeenPreventsAPass() throws Exception {
-        Path failureFile = directory.resolve("failed");
-        String text = formatFile(
-                "retry_budget",
-                ONE_RUN
-                        + "expect: {command: 'test -z \"$LDFI_FAULTS\" -o -e %s/resumed || { touch %s; exit 1; }'}"
-                                .formatted(directory, failureFile));
-        Path state = Files.createDirectory(directory.resolve("state"));
-        try (TargetFactory factory = createFactory(text);
-                TaskGroup tasks = new TaskGroup()) {
-            factory.deferLateWork().orElseThrow().beginSearch(state, false);
-            tasks.submitTask(() -> judgePlan(factory, "b", ERROR));
-            Awaitility.await().atMost(Duration.ofMinutes(5)).until(() -> Files.exists(failureFile));
-        }
-        Files.createFile(directory.resolve("resumed"));
+    void aFailureInASharedWindowThatDoesNotRecurIsFlaky() throws Exception {
+        String check = "expect: {command: 'test -z \"$LDFI_FAULTS\" || mkdir %s/$LDFI_RUN_ID || ! mkdir %1$s/failed'}\n".formatted(directory);
 
-        try (TargetFactory factory = createFactory(text)) {
-            factory.deferLateWork().orElseThrow().beginSearch(state, true);
-
-            assertThat(judgePlan(factory, "b", ERROR).outcome()).isNotEqualTo(Outcome.PASS);
-        }
+        assertThat(judgeFaults(formatFile("untraced_fallback --fixed", ONE_RUN + check + "stateless: true"), ERROR).reason())
+                .startsWith("flaky")
+                .contains("only some of its waits");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 
@@ -111,7 +112,7 @@ class RealServicesIT extends CampaignTestBase {
         try (TestBed bed =
                 new TestBed(ServicesReader.parse(Files.readString(file), "services.yaml", file.getParent()))) {
             HttpTarget target = new HttpTarget(bed);
-            target.enablePolling();
+            bed.discoveries.isPolled = true;
             target.run(BaselineRecorder.removeFaults(experiment));
             bed.withLease(
                     CopyPool.LeaseKind.EXCLUSIVE, first -> bed.withLease(CopyPool.LeaseKind.WATCH, second -> true));
@@ -237,6 +238,7 @@ class RealServicesIT extends CampaignTestBase {
     void onlyTheServiceThatMayHoldStateIsRestartedAndItsFindingReplays() throws IOException {
         String services = formatService("front", "stale_value", 1)
                 + formatService("store", "leaf", 1)
+                + formatService("undeclared", "leaf", 1)
                 + formatService("spare", "leaf", 1).replace("replicas:", "stateless: true, replicas:");
 
         CommandResult run = runCampaign("out", services + "copies: 1", "--fault-kinds=error");
@@ -244,9 +246,12 @@ class RealServicesIT extends CampaignTestBase {
         run.assertExitCode(ExitCode.FINDINGS);
         List<String> starts = Files.readAllLines(directory.resolve("starts.log"));
         assertThat(starts).containsOnlyOnce("spare.0");
-        assertThat(starts).filteredOn("front.0"::equals).hasSizeGreaterThan(1);
+        assertThat(Collections.frequency(starts, "front.0"))
+                .isGreaterThan(1)
+                .isEqualTo(Collections.frequency(starts, "store.0"))
+                .isEqualTo(Collections.frequency(starts, "undeclared.0"));
         assertThat(readResult("out").notices())
-                .anyMatch(notice -> notice.startsWith("not tested: spare (no run"))
+                .anyMatch(notice -> notice.startsWith("not tested: spare, undeclared (no run"))
                 .anyMatch(notice -> notice.contains("awaited for 2 s"))
                 .noneMatch(notice -> notice.startsWith("not tested") && notice.contains("store"));
         runLdfi(

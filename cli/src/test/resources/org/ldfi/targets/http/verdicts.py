@@ -177,6 +177,21 @@ def serve_retry_budget(request: Request) -> int:
     return 200 if call_store(request) or next(counter) < 3 else 500
 
 
+def serve_leaking_pool(request: Request) -> int:
+    """Each failed call leaks one of three connections."""
+    if state.get("leak_count", 0) >= 3:
+        return 500
+    state["leak_count"] = state.get("leak_count", 0) + (not call_store(request))
+    return 200
+
+
+def serve_overflowing_buffer(request: Request) -> int:
+    """Buffers three failed calls in its life, and loses the further ones."""
+    if not call_store(request) and next(counter) >= 3:
+        mark_violation(request.query.split("_")[0])
+    return 200
+
+
 def serve_rare_second_call(request: Request) -> int:
     """Every sixth request makes a second call, whose failure is not handled."""
     with suppress(OSError):

@@ -1,5 +1,6 @@
 package org.ldfi.cluster.node;
 
+import org.ldfi.model.CampaignContext;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -60,6 +61,11 @@ public record SpecTargetProvider(Function<PinnedTarget, TargetSpec> resolver, Me
     }
 
     private record SpecFactory(TargetFactory delegate, Map<String, String> specChecksums) implements Factory {
+        @Override
+        public void joinCampaign(CampaignContext campaign) {
+            delegate.joinCampaign(campaign);
+        }
+
         @Override
         public Map<String, String> checkBuild(boolean isUnversioned) {
             Map<String, String> checksums = new TreeMap<>(delegate.checkBuild(isUnversioned));

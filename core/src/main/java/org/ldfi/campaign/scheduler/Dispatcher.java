@@ -160,7 +160,7 @@ final class Dispatcher {
         for (CampaignQueue queue : queuesById.values()) {
             if (queue.campaign.needsTargetChecks() && isDue.test(queue)) {
                 for (Session session : candidates) {
-                    if (session.isWaiting() && session.hasFreeSlot() && session.needsControlRun(queue)) {
+                    if (session.isWaiting() && session.hasFreeSlot() && session.needsControlRun(queue) && !awaitsOtherMachine(session, queue)) {
                         TaskEntry entry = queue.createControlEntry();
                         session.addLease(entry, nowMs);
                         session.grantedEntries.add(entry);
@@ -268,7 +268,7 @@ final class Dispatcher {
             Session session, Predicate<CampaignQueue> isAllowed, Predicate<TaskEntry> fitsSlot) {
         TaskEntry chosen = null;
         for (CampaignQueue queue : queuesById.values()) {
-            if (!isAllowed.test(queue) || !hasWork(queue) || session.isBackingOff(queue, nowMs)) {
+            if (!isAllowed.test(queue) || !hasWork(queue) || session.isBackingOff(queue, nowMs) || awaitsOtherMachine(session, queue)) {
                 continue;
             }
             order.updateVirtualTime(queue);
@@ -281,6 +281,14 @@ final class Dispatcher {
             }
         }
         return chosen;
+    }
+
+    /** Returns whether the target of {@code queue} may share state between machines, and another machine is running it. */
+    private boolean awaitsOtherMachine(Session session, CampaignQueue queue) {
+        return queue.campaign.getDiscoveries().needsOneMachine()
+                && sessions.getSessions().stream()
+                        .anyMatch(other -> !other.identity.getMachine().equals(session.identity.getMachine())
+                                && other.holdsExperiment(queue));
     }
 
     private void grantTask(Session session, TaskEntry entry) {

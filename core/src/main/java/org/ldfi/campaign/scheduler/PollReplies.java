@@ -31,10 +31,11 @@ final class PollReplies {
         this.maxInlineBytes = maxInlineBytes;
     }
 
-    /** Returns whether the worker holds a campaign that has ended, or lacks one that it should load. */
+    /** Returns whether the worker holds a campaign that has ended or has new discoveries, or lacks one that it should load. */
     boolean hasCampaignChange(Session session) {
         for (HeldCampaign held : session.poll.getCampaignsList()) {
-            if (dispatcher.findQueue(held.getCampaignId()) == null) {
+            CampaignQueue queue = dispatcher.findQueue(held.getCampaignId());
+            if (queue == null || !queue.campaign.getDiscoveries().listDiscoveries(held.getDiscoveryCount()).isEmpty()) {
                 return true;
             }
         }
@@ -77,7 +78,7 @@ final class PollReplies {
                 .map(update -> completeUpdate(update, session, heldById.get(update.getCampaignId())))
                 .filter(update -> update.getEnded()
                         || update.hasDefinition()
-                        || update.hasDeltas()
+                        || update.hasDeltas() || update.getDiscoveriesCount() > 0
                         || update.getLeasesCount() > 0
                         || update.getRevokedTaskIdsCount() > 0)
                 .toList();
@@ -116,6 +117,7 @@ final class PollReplies {
         if (update.getLeasesCount() > 0 && queue.campaign.needsTargetChecks()) {
             update.setControlExperiment(queue.getControlExperiment());
         }
+        update.addAllDiscoveries(queue.campaign.getDiscoveries().listDiscoveries(held == null ? 0 : held.getDiscoveryCount()));
         CampaignBlobs blobs = queue.campaign.getBlobs();
         if (held == null) {
             update.setDefinition(blobs.createReference(BlobKind.BLOB_KIND_DEFINITION, 0, maxInlineBytes));

@@ -138,7 +138,11 @@ final class Session {
     boolean needsControlRun(CampaignQueue queue) {
         return (pendingRequestCount == 0 || queue.isComplete())
                 && !queue.campaign.getTargetChecks().isChecked(getWorkerId())
-                && !holdsLease(entry -> entry.queue.equals(queue) && entry.task instanceof Task.Run);
+                && !holdsExperiment(queue);
+    }
+
+    boolean holdsExperiment(CampaignQueue queue) {
+        return holdsLease(entry -> entry.queue.equals(queue) && entry.task instanceof Task.Run);
     }
 
     /** Returns whether a task that is far overdue keeps the worker from checking the target of {@code queue}. */

@@ -41,6 +41,7 @@ public final class Campaign {
     private final FailedAttempts failedAttempts = new FailedAttempts();
     private final TargetChecks targetChecks;
     private final FailureWitnesses witnesses;
+    private final Discoveries discoveries;
     private @Nullable Running running;
     /** The replay of an ended campaign that is about to be resumed. It is a cache, which no snapshot holds. */
     private @Nullable HistoryReplay replay;
@@ -52,10 +53,11 @@ public final class Campaign {
                 .clearCountedTaskIds()
                 .clearFailedAttempts()
                 .clearTargetChecks()
-                .clearFailureWitnesses()
+                .clearFailureWitnesses().clearDiscoveries()
                 .clearChunkCounts();
         this.summary = record.getStatusBuilder().getSummaryBuilder();
         this.data = data;
+        this.discoveries = new Discoveries(initialRecord.getDiscoveries());
         this.targetChecks = new TargetChecks(initialRecord.getTargetChecks(), summary);
         this.witnesses = new FailureWitnesses(initialRecord.getFailureWitnessesList(), targetChecks);
         this.countedTaskIds = SolverCodec.decodeBitSet(initialRecord.getCountedTaskIds());
@@ -125,6 +127,10 @@ public final class Campaign {
                 : List.of();
     }
 
+    public Discoveries getDiscoveries() {
+        return discoveries;
+    }
+
     public FailureWitnesses getWitnesses() {
         return witnesses;
     }
@@ -183,7 +189,8 @@ public final class Campaign {
         if (step.searchVersion() == getHistoryVersion()) {
             return;
         }
-        discardSearch();
+        record.setDiscardedExperimentCount(record.getDiscardedExperimentCount() + discardSearch());
+        discoveries.clearDiscoveries();
         // The new search gets the whole duration, as it has to confirm every finding again.
         record.setSearchVersion(step.searchVersion()).setOriginMs(step.timeMs()).clearProgress();
         loadSearch();
@@ -209,7 +216,26 @@ public final class Campaign {
     }
 
     Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
-        return new ReportHandler(this, record, countedTaskIds).applyReport(report, worker, membership, step);
+        if (step.hasCurrentSearch() && report.getDiscoveriesCount() > 0) {
+            if (running != null) {
+                // A failure may contradict a pass of the same log entry.
+                finishEntry();
+            }
+            discoveries.applyReport(report, data, membership);
+            restartSearchIfDue();
+        }
+        return report.getTaskId() == Discoveries.TASK_ID || discoveries.isOutdated(report)
+                ? Disposition.DISPOSITION_DISCARDED
+                : new ReportHandler(this, record, countedTaskIds).applyReport(report, worker, membership, step);
+    }
+
+    /** Discards the results that a discovery has invalidated. Their time still counts toward the budget. */
+    private void restartSearchIfDue() {
+        if (running != null && discoveries.isRestartPending()) {
+            discoveries.recordRestart(discardSearch());
+            record.clearProgress().setEndCount(record.getEndCount() + 1);
+            loadSearch();
+        }
     }
 
     /** Publishes a verdict if the search was already complete up to its size at the barrier, and has stayed so. */
@@ -356,6 +382,7 @@ public final class Campaign {
             record.addAllProgress(data.reopenSections()).setOriginMs(step.timeMs() - summary.getElapsedMs());
             summary.clearVerdict().clearStopReason().clearStopMessage();
             followSearchVersion(step);
+            restartSearchIfDue();
         }
         if (definition.getMaxExperiments() != record.getMaxExperiments()) {
             data.addBudgetChange(definition.getMaxExperiments());
@@ -393,6 +420,7 @@ public final class Campaign {
         return record.build().toBuilder()
                 .setCountedTaskIds(SolverCodec.encodeBitSet(countedTaskIds))
                 .setTargetChecks(targetChecks.toRecord())
+                .setDiscoveries(discoveries.toRecord())
                 .addAllFailureWitnesses(witnesses.toRecords())
                 .addAllFailedAttempts(failedAttempts.toReports());
     }
@@ -421,10 +449,10 @@ public final class Campaign {
         return new ForeignReplay(record, data, getSearch(), countedTaskIds, failedAttempts);
     }
 
-    /** Keeps only what has a meaning in every search version. */
-    private void discardSearch() {
+    /** Keeps only what has a meaning in every search version, and returns the number of discarded experiments. */
+    private int discardSearch() {
         data.discardHistory();
-        record.setDiscardedExperimentCount(record.getDiscardedExperimentCount() + data.discardServiceExperiments());
+        int discardedCount = data.discardServiceExperiments();
         witnesses.clearWitnesses();
         data.addBudgetChange(record.getMaxExperiments());
         countedTaskIds.clear();
@@ -436,6 +464,7 @@ public final class Campaign {
                 .clearHasUnknownResult()
                 .clearWorkerShare()
                 .setInheritedExperimentCount(data.getExperimentCount());
+        return discardedCount;
     }
 
     private HistoryReplay getReplay() {
@@ -483,7 +512,7 @@ public final class Campaign {
     private void fillStatus(CampaignStatus.Builder status, Search search, long timeMs) {
         SearchViews.fillStatus(status, search);
         TaskReports.fillTotals(record, status.getSummaryBuilder().setElapsedMs(getElapsedMs(timeMs)));
-        status.addAllNotices(targetChecks.listNotices());
+        status.addAllNotices(targetChecks.listNotices()).addAllNotices(discoveries.listNotices());
         if (record.getDiscardedExperimentCount() > 0) {
             status.addNotices(
                     "another version of ldfi ran " + record.getDiscardedExperimentCount()

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.solver.proto.ExperimentMessage;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -114,6 +115,14 @@ final class CampaignData {
                         || SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)
                                 .getJudgement()
                                 .hasNotes());
+    }
+
+    /** Returns whether a pass of {@code experiment} is counted. */
+    boolean hasPass(ExperimentMessage experiment) {
+        return getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
+                .streamItems()
+                .map(item -> SolverCodec.parseMessage(CountedExperimentMessage.parser(), item))
+                .anyMatch(counted -> counted.getExperiment().equals(experiment) && TargetChecks.isPass(counted.getJudgement()));
     }
 
     void addBudgetChange(long maxExperiments) {

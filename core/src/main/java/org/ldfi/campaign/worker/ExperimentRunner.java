@@ -1,5 +1,6 @@
 package org.ldfi.campaign.worker;
 
+import org.ldfi.campaign.proto.Discovery;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ final class ExperimentRunner {
     /** The latest pass on this worker, which shows its version; null once a control run has failed since. */
     private volatile @Nullable Judgement lastPass;
 
+    /** Whether the search has started again, so that an interruption is no failure of the target. */
+    volatile boolean isAbandoned;
+
     /**
      * One call of the target, which gave {@code answer} or else failed as {@code failure} says.
      *
@@ -71,6 +75,10 @@ final class ExperimentRunner {
         long startMs = clock.getTimeMs();
         long startStallMs = stalls.getTotalMs();
         try {
+            targets.loadFactory();
+            if (targets.discoveries.listPendingDiscoveries().stream().anyMatch(Discovery::getNeedsOneMachine)) {
+                return Reports.ofFailure(FailureKind.FAILURE_KIND_WORKER, "another machine may be running the target", false);
+            }
             Run run;
             try {
                 run = callTarget(search, task.experiment(), needsFreshTarget, control);
@@ -118,7 +126,9 @@ final class ExperimentRunner {
             throw exception;
         } catch (TargetException | InputException exception) {
             lastPass = null;
-            targets.discardFactory();
+            if (!isAbandoned) {
+                targets.discardFactory();
+            }
             TaskReport.Builder report =
                     Reports.ofFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
             report.getFailureBuilder().setIsBuildChanged(exception instanceof BuildChangedException);

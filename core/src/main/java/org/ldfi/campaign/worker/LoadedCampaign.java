@@ -19,6 +19,7 @@ import org.ldfi.solver.SolverCodec;
 /** What a worker holds of one campaign, and what it is fetching of it. Only the event loop uses it. */
 final class LoadedCampaign {
     final long id;
+    final WorkerDiscoveries discoveries;
     final Queue<ByteString> unmergedDeltas = new ConcurrentLinkedQueue<>();
     /** The tasks that are waiting for a blob, queued or running. */
     final LongSet taskIds = new LongLinkedOpenHashSet();
@@ -29,6 +30,9 @@ final class LoadedCampaign {
 
     @Nullable
     TaskRunner runner;
+
+    @Nullable
+    TargetPool targets;
 
     /** The experiment of control runs; null if the target is self-contained. */
     @Nullable
@@ -66,13 +70,26 @@ final class LoadedCampaign {
     }
 
     /** {@code onArrival} runs whenever a blob has arrived. */
-    LoadedCampaign(long id, ChunkClient chunks, Consumer<LoadedCampaign> onArrival) {
+    LoadedCampaign(long id, WorkerDiscoveries discoveries, ChunkClient chunks, Consumer<LoadedCampaign> onArrival) {
         this.id = id;
+        this.discoveries = discoveries;
         this.chunks = chunks;
         this.onArrival = onArrival;
         this.definitionDownload = createDownload(
                 0, items -> definition = SolverCodec.parseMessage(CampaignDefinition.parser(), items.get(0)));
         this.deltaDownload = createDownload(0, unmergedDeltas::addAll);
+    }
+
+    /** Returns the state for a search that has started again. It has no tasks and no lineage, and takes over the targets. */
+    LoadedCampaign createSuccessor() {
+        LoadedCampaign successor = new LoadedCampaign(id, discoveries, chunks, onArrival);
+        successor.definition = definition;
+        successor.targets = targets;
+        targets = null;
+        if (runner != null) {
+            runner.abandonExperiments();
+        }
+        return successor;
     }
 
     /** Returns the number of deltas that the leader need not refer to again. */
@@ -82,6 +99,7 @@ final class LoadedCampaign {
 
     /** Takes the new leases of {@code update}, and starts to fetch the blobs that it refers to. */
     void applyUpdate(CampaignUpdate update) {
+        discoveries.addLoggedDiscoveries(update.getDiscoveriesList());
         if (update.hasControlExperiment()) {
             controlExperiment = SolverCodec.decodeExperiment(update.getControlExperiment());
         }

@@ -10,6 +10,8 @@ import org.ldfi.model.TargetException;
 
 /** The target instances of one campaign on one worker, which are reused between experiments. It is thread-safe. */
 final class TargetPool {
+    final WorkerDiscoveries discoveries;
+
     private final TargetProvider provider;
     private final PinnedTarget pinnedTarget;
     private final Deque<Target> idleTargets = new ArrayDeque<>();
@@ -22,7 +24,8 @@ final class TargetPool {
     /** A target that one thread has acquired. */
     record AcquiredTarget(TargetProvider.Factory factory, Target target, boolean isFresh) {}
 
-    TargetPool(TargetProvider provider, PinnedTarget pinnedTarget) {
+    TargetPool(TargetProvider provider, PinnedTarget pinnedTarget, WorkerDiscoveries discoveries) {
+        this.discoveries = discoveries;
         this.provider = provider;
         this.pinnedTarget = pinnedTarget;
     }
@@ -34,6 +37,7 @@ final class TargetPool {
         }
         if (factory == null) {
             factory = provider.loadTarget(pinnedTarget);
+            factory.joinCampaign(discoveries);
         }
         return factory;
     }

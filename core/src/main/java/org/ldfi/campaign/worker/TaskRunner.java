@@ -36,12 +36,12 @@ final class TaskRunner {
     /** @param unmergedDeltas a thread-safe queue, to which the caller adds each delta once, in order */
     TaskRunner(
             CampaignDefinition definition,
-            TargetProvider provider,
+            TargetPool targets,
             Queue<ByteString> unmergedDeltas,
             EventLoop clock,
             StallMeter stalls) {
         this.definition = definition;
-        this.targets = new TargetPool(provider, definition.getTarget());
+        this.targets = targets;
         this.unmergedDeltas = unmergedDeltas;
         this.experiments = new ExperimentRunner(definition, targets, clock, stalls);
     }
@@ -78,6 +78,18 @@ final class TaskRunner {
             boolean needsFreshTarget,
             @Nullable Experiment control,
             BooleanSupplier isCancelled) {
+        int discoveryCount = targets.discoveries.getLoggedCount();
+        return executeTask(task, script, needsFreshTarget, control, isCancelled)
+                .setDiscoveryCount(discoveryCount)
+                .addAllDiscoveries(targets.discoveries.listPendingDiscoveries());
+    }
+
+    private TaskReport.Builder executeTask(
+            Task task,
+            @Nullable ByteString script,
+            boolean needsFreshTarget,
+            @Nullable Experiment control,
+            BooleanSupplier isCancelled) {
         try {
             SearchWorker search = searchWorker;
             if (search == null || search.getLineageVersion() < task.lineageVersion() || isBroken()) {
@@ -106,8 +118,9 @@ final class TaskRunner {
         }
     }
 
-    void close() {
-        targets.close();
+    /** Records that the running experiments are about to be interrupted, and that the next search uses their targets. */
+    void abandonExperiments() {
+        experiments.isAbandoned = true;
     }
 
     private synchronized SearchWorker mergeDeltas() {

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.worker;
 
+import org.ldfi.campaign.state.Discoveries;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
@@ -55,6 +56,7 @@ public final class Worker {
     private long attemptSequence;
     private int pollTimeoutCount;
     private int pollFailureCount;
+    private int resetCount;
     private boolean stopping;
     private boolean leaving;
 
@@ -169,7 +171,7 @@ public final class Worker {
         campaignsById.forEach((id, campaign) -> heldById.put(
                 id,
                 HeldCampaign.newBuilder()
-                        .setCampaignId(id)
+                        .setCampaignId(id).setDiscoveryCount(campaign.discoveries.getLoggedCount())
                         .setLineageVersion(campaign.getRequestedVersion())
                         .addAllTaskIds(campaign.taskIds)));
         reporter.streamUnacknowledged().forEach(report -> {
@@ -206,6 +208,7 @@ public final class Worker {
         }
         if (reply.getReset()) {
             LOGGER.warn("the cluster's log no longer holds this worker's tasks; discarding them");
+            resetCount++;
             unloadAllCampaigns();
             reporter.discardReports();
         }
@@ -231,7 +234,16 @@ public final class Worker {
                 // leases back.
                 return;
             }
-            campaign = new LoadedCampaign(update.getCampaignId(), chunks, this::scheduleAdvance);
+            campaign = new LoadedCampaign(update.getCampaignId(), createDiscoveries(update.getCampaignId()), chunks, this::scheduleAdvance);
+            campaignsById.put(campaign.id, campaign);
+        } else if (update.getDiscoveriesList().stream().anyMatch(discovery -> !discovery.getRestartReason().isEmpty())) {
+            LoadedCampaign successor = campaign.createSuccessor();
+            unloadCampaign(campaign);
+            if (successor.definition == null) {
+                // The next poll asks for the definition again.
+                return;
+            }
+            campaign = successor;
             campaignsById.put(campaign.id, campaign);
         }
         if (update.getRevokedTaskIdsCount() > 0) {
@@ -241,6 +253,22 @@ public final class Worker {
         }
         campaign.applyUpdate(update);
         advanceCampaign(campaign);
+    }
+
+    private WorkerDiscoveries createDiscoveries(long campaignId) {
+        int initialResetCount = resetCount;
+        return new WorkerDiscoveries(discoveries -> loop.execute(() -> {
+            // After a reset, campaignId may name another campaign.
+            if (resetCount == initialResetCount) {
+                reporter.addReport(
+                        TaskReport.newBuilder()
+                                .setCampaignId(campaignId)
+                                .setTaskId(Discoveries.TASK_ID)
+                                .addAllDiscoveries(discoveries)
+                                .build(),
+                        true);
+            }
+        }));
     }
 
     private void scheduleAdvance(LoadedCampaign campaign) {
@@ -255,10 +283,14 @@ public final class Worker {
         if (campaign.definition == null || campaign.unloaded) {
             return;
         }
+        if (campaign.targets == null) {
+            campaign.discoveries.definition = campaign.definition;
+            campaign.targets = new TargetPool(targetProvider, campaign.definition.getTarget(), campaign.discoveries);
+        }
         boolean isNew = campaign.runner == null;
         TaskRunner runner = campaign.runner != null
                 ? campaign.runner
-                : new TaskRunner(campaign.definition, targetProvider, campaign.unmergedDeltas, loop, stalls);
+                : new TaskRunner(campaign.definition, campaign.targets, campaign.unmergedDeltas, loop, stalls);
         campaign.runner = runner;
         boolean hasNewJob = false;
         for (LoadedCampaign.PendingLease pending : campaign.pollReadyLeases()) {
@@ -328,8 +360,8 @@ public final class Worker {
         campaign.unloaded = true;
         campaign.cancelDownloads();
         slots.dropCampaign(campaign);
-        if (campaign.runner != null) {
-            executor.execute(campaign.runner::close);
+        if (campaign.targets != null) {
+            executor.execute(campaign.targets::close);
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.worker;
 
+import org.ldfi.campaign.proto.PinnedTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -50,7 +51,7 @@ class ExperimentRunnerTest {
         StallMeter stalls = new StallMeter(loop);
         stalls.start(() -> {});
         ExperimentRunner runner = new ExperimentRunner(
-                definition, new TargetPool(pinned -> () -> target, definition.getTarget()), loop, stalls);
+                definition, createPool(target), loop, stalls);
         SearchWorker search = new SearchWorker(SolverCodec.decodeOptions(definition.getSearchOptions()));
         Experiment control = new Experiment(1, request, FaultSet.EMPTY);
         Experiment faulty = new Experiment(1, request, FaultSet.EMPTY.with(new Fault(FaultKind.CRASH, "unused.0")));
@@ -73,7 +74,7 @@ class ExperimentRunnerTest {
         TaskRunner runner = new TaskRunner(
                 Definitions.createDefinition("example", 1, List.of(request), SearchOptions.Mode.WHOLE_RUN)
                         .build(),
-                pinned -> () -> target,
+                createPool(target),
                 new ArrayDeque<>(),
                 loop,
                 new StallMeter(loop));
@@ -123,5 +124,9 @@ class ExperimentRunnerTest {
         public long createNonce() {
             return 1;
         }
+    }
+
+    private static TargetPool createPool(Target target) {
+        return new TargetPool(pinned -> () -> target, PinnedTarget.getDefaultInstance(), new WorkerDiscoveries(discoveries -> {}));
     }
 }

@@ -167,6 +167,11 @@ final class CopyPool implements AutoCloseable {
         return Math.min(countCopies(file), copyLimit);
     }
 
+    /** Returns whether the file or the first copy has shown that copies could share state. */
+    synchronized boolean allowsOnlyOneCopy() {
+        return (hasWorkingCopy ? countUsableCopies() : countCopies(file)) <= 1;
+    }
+
     /** Returns how many of the usable copies have no lease, or are not started yet. */
     synchronized int countAvailableCopies() {
         return (int) Math.max(

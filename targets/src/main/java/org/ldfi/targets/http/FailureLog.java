@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.Discovery.ExperimentKey;
+import java.util.UUID;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,13 +15,14 @@ import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunClassifier.Sample;
 
 /**
- * Every failure that a run has shown. It outlives the restarts of the search, so that a failure ends as a finding, as flaky, or
+ * Every failure that a run has shown. It reaches the campaign's other processes and outlives the restarts of the search, so that a failure ends as a finding, as flaky, or
  * in a notice that says what refuted it. Thread-safe.
  */
 final class FailureLog {
     /** More notices of this kind would bury the others. */
     private static final int MAX_NOTICE_COUNT = 10;
 
+    private final DiscoveryChannel discoveries;
     private final Map<Experiment, Entry> entriesByExperiment = new LinkedHashMap<>();
 
     private static final class Entry {
@@ -37,27 +40,47 @@ final class FailureLog {
         boolean isReported;
     }
 
+    FailureLog(DiscoveryChannel discoveries) {
+        this.discoveries = discoveries;
+    }
+
     synchronized void addSample(Experiment experiment, Sample sample) {
         Failure failure = sample.run().failure();
         Entry entry = entriesByExperiment.get(experiment);
         if (failure != null) {
-            addFailure(experiment, failure, sample.voidCause() == null ? null : sample.voidCause().description);
-            Objects.requireNonNull(entriesByExperiment.get(experiment)).needsRefutation = true;
+            Discovery.FailedRun run = new Discovery.FailedRun(
+                    UUID.randomUUID(), ExperimentKey.of(experiment), failure.reason(), failure.isFinal(),
+                    sample.voidCause() == null ? null : sample.voidCause().description);
+            // Further failures of the same kind change no decision of another process.
+            if (entry == null || (sample.isCounted() ? entry.unexplainedCount == 0 : !entry.needsRefutation)) {
+                discoveries.publishDiscovery(run);
+            }
+            addFailedRun(run);
         } else if (entry != null && sample.isCounted()) {
             entry.passCountSinceFailure++;
         }
     }
 
+    /** Records the failure of a run that was to count, in this process or another. */
+    synchronized void addFailedRun(Discovery.FailedRun run) {
+        updateEntry(run.experiment().toExperiment(), run.reason(), run.isFinal(), run.explanation()).needsRefutation = true;
+    }
+
     /** Records a failure. {@code explanation} is null unless something other than the fault set may have caused it. */
     synchronized void addFailure(Experiment experiment, Failure failure, @Nullable String explanation) {
+        updateEntry(experiment, failure.reason(), failure.isFinal(), explanation);
+    }
+
+    private Entry updateEntry(Experiment experiment, String reason, boolean isFinal, @Nullable String explanation) {
         Entry entry = entriesByExperiment.computeIfAbsent(experiment, key -> new Entry());
         entry.passCountSinceFailure = 0;
         if (explanation == null || entry.unexplainedCount == 0) {
-            entry.reason = failure.reason();
+            entry.reason = reason;
             entry.explanation = Objects.requireNonNullElse(explanation, "");
-            entry.dependsOnLateWork = !failure.isFinal() && (entry.unexplainedCount == 0 || entry.dependsOnLateWork);
+            entry.dependsOnLateWork = !isFinal && (entry.unexplainedCount == 0 || entry.dependsOnLateWork);
         }
         entry.unexplainedCount += explanation == null ? 1 : 0;
+        return entry;
     }
 
     /** Returns how many runs of {@code experiment} have failed for no other known cause than its faults. */
@@ -82,28 +105,43 @@ final class FailureLog {
     synchronized void explainByLateWork(Experiment experiment) {
         Entry entry = entriesByExperiment.get(experiment);
         if (entry != null && entry.dependsOnLateWork) {
-            explainFailures(entry, "it was judged before its late work had ended");
-            entry.needsRefutation = false;
+            explainFailures(experiment, "it was judged before its late work had ended", false);
         }
     }
 
     synchronized void explainByBackgroundCall(String callName) {
-        entriesByExperiment.values().stream()
-                .filter(entry -> entry.reason.contains(RunExecutor.UNTRACED_CALL) && entry.reason.contains(callName))
-                .forEach(entry -> explainFailures(entry, "that call proved to be background traffic"));
+        markFailuresVoid(
+                entry -> entry.reason.contains(RunExecutor.UNTRACED_CALL) && entry.reason.contains(callName),
+                "that call proved to be background traffic");
     }
 
     synchronized void explainByInterference() {
-        entriesByExperiment
-                .values()
-                .forEach(entry -> explainFailures(entry, "the copies of the services disturbed each other"));
+        markFailuresVoid(entry -> true, "the copies of the services disturbed each other");
     }
 
-    /** The failures become void. Some may have had another cause, so passes must still refute them. */
-    private static void explainFailures(Entry entry, String explanation) {
-        entry.needsRefutation |= entry.unexplainedCount > 0;
-        entry.unexplainedCount = 0;
-        entry.explanation = explanation;
+    /** Some of the failures may have had another cause, so passes must still refute them. */
+    private void markFailuresVoid(Predicate<Entry> isExplained, String explanation) {
+        entriesByExperiment.forEach((experiment, entry) -> {
+            if (isExplained.test(entry)) {
+                explainFailures(experiment, explanation, entry.needsRefutation || entry.unexplainedCount > 0);
+            }
+        });
+    }
+
+    private void explainFailures(Experiment experiment, String explanation, boolean needsRefutation) {
+        Discovery.ExplainedFailures explained =
+                new Discovery.ExplainedFailures(UUID.randomUUID(), ExperimentKey.of(experiment), explanation, needsRefutation);
+        discoveries.publishDiscovery(explained);
+        addExplanation(explained);
+    }
+
+    synchronized void addExplanation(Discovery.ExplainedFailures explained) {
+        Entry entry = entriesByExperiment.get(explained.experiment().toExperiment());
+        if (entry != null) {
+            entry.needsRefutation = explained.needsRefutation();
+            entry.unexplainedCount = 0;
+            entry.explanation = explained.explanation();
+        }
     }
 
     synchronized void addAnswer(Experiment experiment, boolean isPass) {

@@ -31,11 +31,8 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     private final TestBed bed;
     private final ExperimentJudge judge;
 
-    /** Whether the caller polls for invalidations and notices. A worker of a cluster does not. */
-    private volatile boolean isPolled;
 
     private volatile boolean skipsLateWork;
-    private boolean hasAnswered;
 
     private interface Action<T> {
         T perform() throws TargetException, IOException, InterruptedException;
@@ -46,9 +43,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         this.judge = new ExperimentJudge(bed);
     }
 
-    void enablePolling() {
-        isPolled = true;
-    }
 
     @Override
     public void skipLateWork() {
@@ -59,29 +53,18 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     public Evidence run(Experiment experiment) throws TargetException {
         return performAction(() -> {
             Evidence evidence = judge.judgeExperiment(experiment, !skipsLateWork);
-            if (!isPolled) {
-                reportInvalidation();
-            }
+            bed.recordAnswer();
             Experiment localExperiment = bed.getKnowledge().aliases.resolveExperiment(experiment);
-            return completeEvidence(evidence, isPolled ? listGaps() : listNotices(localExperiment::equals));
+            return completeEvidence(evidence, bed.discoveries.isPolled ? listGaps() : listNotices(localExperiment::equals));
         });
     }
 
-    /** Nothing starts the search again, so a discovery that invalidates earlier answers withholds the verdict. */
-    private synchronized void reportInvalidation() {
-        bed.names.clearMaskedName();
-        String reason = pollReason();
-        if (reason != null && (hasAnswered || bed.names.hasAmbiguousFault())) {
-            bed.notices.add(RunNotes.GAP_PREFIX + "earlier results are invalid, because " + reason
-                    + "; a campaign without --cluster starts its search again");
-        }
-        hasAnswered = true;
-    }
 
     /** A gap decides the verdict, so it is stored with the results. */
     private List<String> listGaps() {
-        return bed.notices.stream()
-                .filter(notice -> notice.startsWith(RunNotes.GAP_PREFIX))
+        return Stream.concat(
+                        bed.notices.stream().filter(notice -> notice.startsWith(RunNotes.GAP_PREFIX)),
+                        bed.names.traffic.listGaps(List.of()).stream().map(gap -> RunNotes.GAP_PREFIX + gap))
                 .toList();
     }
 
@@ -106,8 +89,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     public @Nullable String pollInvalidation() {
         String reason = pollReason();
         if (reason != null) {
-            bed.settleTimes.clearPasses();
-            bed.failures.clearAnswers();
+            bed.clearAnswers();
         }
         return reason;
     }
@@ -117,7 +99,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         String reason = bed.invalidations.pollReason();
         String name = bed.names.pollChangedName();
         return reason == null && name != null
-                ? "the name " + name + " proved not to identify one call in every run"
+                ? TestBed.describeChangedName(name)
                 : reason;
     }
 
@@ -161,11 +143,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     /** Adds the build's id and {@code notices}. The id is read after each answer, which shows a deployment during it. */
     private Evidence completeEvidence(Evidence evidence, List<String> notices)
             throws TargetException, IOException, InterruptedException {
-        String buildId = bed.file.buildId() == null
-                ? null
-                : bed.withLease(
-                        bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.CONTROL,
-                        lease -> lease.copy().getProcesses().readBuildId());
+        String buildId = readBuildId();
         RunNotes notes = Objects.requireNonNull(evidence.notes());
         List<RunNotes.Remark> remarks = Stream.concat(
                         notes.remarks().stream(), notices.stream().map(Remarks::createRemark))
@@ -181,8 +159,19 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                 new RunNotes(remarks, notes.otherPoints(), notes.flakiness()).withExchanges(notes.exchanges()));
     }
 
+    private @Nullable String readBuildId() throws TargetException, IOException, InterruptedException {
+        return bed.file.buildId() == null
+                ? null
+                : bed.withLease(
+                        bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.CONTROL,
+                        lease -> lease.copy().getProcesses().readBuildId());
+    }
+
     private <T> T performAction(Action<T> action) throws TargetException {
         try {
+            if (bed.discoveries.buildId == null) {
+                bed.discoveries.buildId = Objects.requireNonNullElse(readBuildId(), "");
+            }
             return action.perform();
         } catch (InputException e) {
             // Commands also fail because the system is being stopped.

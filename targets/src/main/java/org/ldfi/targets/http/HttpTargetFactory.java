@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.model.CampaignContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,13 @@ public final class HttpTargetFactory implements TargetFactory {
     }
 
     @Override
+    public void joinCampaign(CampaignContext campaign) {
+        setSampledRequests(campaign.listRequests());
+        bed.discoveries.joinCampaign(campaign);
+        bed.reportSharedState();
+    }
+
+    @Override
     public OptionalInt getMaxConcurrency() {
         return OptionalInt.of(Math.max(
                 file.timing().lateWindow().isZero() ? 1 : WATCHED_EXPERIMENT_COUNT,
@@ -66,7 +74,7 @@ public final class HttpTargetFactory implements TargetFactory {
 
     @Override
     public Optional<ProvisionalAnswers> deferLateWork() {
-        target.enablePolling();
+        bed.discoveries.isPolled = true;
         return Optional.of(target);
     }
 

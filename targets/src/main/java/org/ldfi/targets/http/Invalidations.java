@@ -1,13 +1,26 @@
 package org.ldfi.targets.http;
 
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Records the discoveries that make the answers so far invalid, such as late work. Thread-safe. */
 final class Invalidations {
+    private final DiscoveryChannel discoveries;
     private int version;
     private @Nullable String reason;
 
+    Invalidations(DiscoveryChannel discoveries) {
+        this.discoveries = discoveries;
+    }
+
+    /** The caller must have published what the next search needs to know. */
     synchronized void invalidateAnswers(String newReason) {
+        discoveries.publishDiscovery(new Discovery.Invalidation(UUID.randomUUID(), newReason));
+        adoptInvalidation(newReason);
+    }
+
+    /** As {@link #invalidateAnswers}, for an invalidation that is logged already. */
+    synchronized void adoptInvalidation(String newReason) {
         reason = newReason;
         version++;
     }

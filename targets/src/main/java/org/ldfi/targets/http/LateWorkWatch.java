@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the passes of an experiment by the window for late work, once in each phase. Watches share a window until something shows.
+ * Follows the passes of an experiment by the window for late work, once in each phase. Those of a stateless system share a window until something shows.
  * A failure counts only if it comes while a run has a new system to itself. Thread-safe.
  */
 final class LateWorkWatch {
@@ -41,6 +41,8 @@ final class LateWorkWatch {
 
     /** Ends a watch whose runs keep being void. It has room for a streak of delayed failures, and for their refutation. */
     private static final int MAX_VOID_COUNT = 2 * RepeatPolicy.MAJORITY_RUN_COUNT;
+
+    private static final String INTERMITTENT_FAILURE = "it failed in only some of its waits for late work";
 
     private final TestBed bed;
     private final WatchQueue queue;
@@ -184,15 +186,12 @@ final class LateWorkWatch {
             if (result instanceof WatchResult.Passed passed) {
                 bed.failures.addSample(experiment, classifier.classifyRun(watch.phase(), passed.run(), true));
                 if (!failures.isEmpty()) {
-                    return new Decision(failures.get(0), "it failed in only some of its waits for late work");
+                    return new Decision(failures.get(0), INTERMITTENT_FAILURE);
                 }
                 if (--requiredPassCount == 0) {
                     return null;
                 }
             } else if (result instanceof WatchResult.Suspected suspected) {
-                Stream.ofNullable(suspected.failure())
-                        .forEach(failure ->
-                                bed.failures.addFailure(experiment, failure, "other runs had shared its copy"));
                 placement =
                         new Placement(Math.max(1, suspected.suspectCount() / SPLIT_FACTOR), placement.isFirst(), true);
                 requiredPassCount = suspected.suspectCount() == 1 ? RepeatPolicy.MAJORITY_RUN_COUNT : requiredPassCount;
@@ -219,6 +218,10 @@ final class LateWorkWatch {
                 } else if (failures.add(sample) && failures.size() >= bed.file.repeatCount()) {
                     return RepeatPolicy.chooseSample(failures);
                 }
+            } else if (result instanceof WatchResult.Unexplained unexplained) {
+                Sample sample = new Sample(watch.phase(), unexplained.run(), null);
+                bed.failures.addSample(experiment, sample);
+                return new Decision(sample, INTERMITTENT_FAILURE);
             } else if (result instanceof WatchResult.Deviated) {
                 voidCount++;
                 placement = new Placement(placement.maxGroupSize(), true, placement.isIsolated());
@@ -230,20 +233,18 @@ final class LateWorkWatch {
     }
 
     /**
-     * Runs share a window if the check still sees each of them after the others, and however late it is repeated. A new process may do
-     * other late work than a used one, and a later request may cancel it, so each single fault also has one window to itself.
+     * Runs share a window only in a system that is declared stateless: in any other, a new process may do other late work than a used
+     * one, and a later request may cancel it. The check must also see each run after the others, however late it is repeated.
      */
     private Placement choosePlacement(Watch watch) {
-        boolean isFirstRequestOfSingleFault =
-                watch.phase() == 0 && watch.getFaults().size() <= 1 && !bed.file.isStateless();
-        boolean canShare = !isFirstRequestOfSingleFault
+        boolean canShare = bed.file.isStateless() && watch.baseline().isUniform(false)
                 && watch.mode() != RunMode.HELD
                 && (bed.file.expectation().command() == null || bed.file.keepsStatePerRun())
                 && !bed.executor.checks.mayHaveExpired(
                         watch.trial().experiment(), bed.file.timing().lateWindow());
         return new Placement(
                 canShare ? Integer.MAX_VALUE : 1,
-                watch.phase() == 0 && !watch.baseline().isUniform(false),
+                false,
                 false);
     }
 

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -179,7 +180,7 @@ final class PhaseRunner {
 
     /**
      * Finds out by further runs why {@code run} failed on used processes. Each sends as many requests to a new system: all without
-     * faults, or with the faults in only the last or only the first. If none fails, the failure is void, and passes must refute it.
+     * faults, or with the faults in only the last, in only the first, or in all.
      */
     private void explainFailure(int phase, Observation run, int earlierRequestCount)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
@@ -188,6 +189,7 @@ final class PhaseRunner {
             addRun(phase, run, false);
             return;
         }
+        boolean mayHaveOtherCause = !driver.isIsolated() || run.hasStall() || run.hasDelaySymptom();
         driver.restartInstances(true);
         Observation control = sendRequests(requestCount);
         if (control != null) {
@@ -203,9 +205,49 @@ final class PhaseRunner {
             return;
         }
         addRun(phase, run, false);
-        if (!addControlFailure(phase, earlierRequestCount, 0)) {
-            addControlFailure(phase, 0, requestCount);
+        if (!addControlFailure(phase, earlierRequestCount, 0)
+                && !addControlFailure(phase, 0, requestCount)
+                && tally.getDecision() == null
+                && !failsWithRepeatedFaults(phase, run, requestCount)
+                && !mayHaveOtherCause) {
+            addRun(phase, run, true);
         }
+    }
+
+    /**
+     * Returns whether one of {@code runCount} consecutive runs fails on a new system, as {@code failedRun} has. That is harmless if only a response fails and the
+     * system recovers, as under a spent retry budget. Otherwise it decides the experiment, as a leak of connections must.
+     */
+    private boolean failsWithRepeatedFaults(int phase, Observation failedRun, int runCount)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        driver.restartInstances(true);
+        for (int count = 0; count < runCount; count++) {
+            Observation run = executeRun();
+            if (run.failure() != null) {
+                Observation lastingRun = findLastingFailure(run, run.failure());
+                if (lastingRun != null) {
+                    bed.notices.add("some fault sets fail only once their faults have hit several requests to the same processes");
+                    tally.acceptFailure(phase, lastingRun.maskVaryingIds(failedRun));
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns {@code run} unless its {@code failure} is that of a response, and requests pass again within the window. */
+    private @Nullable Observation findLastingFailure(Observation run, Failure failure)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (!lease.copy().isHealthy() || !failure.isFinal()) {
+            return run;
+        }
+        Duration window = bed.file.timing().lateWindow();
+        if (window.isZero() || driver.findFailingRequest(RunMode.JUDGED, false) == null) {
+            return null;
+        }
+        trial.awaitTime(window);
+        // A handler that has not ended makes the copy unhealthy.
+        return lease.copy().isHealthy() && driver.findFailingRequest(RunMode.JUDGED, true) == null ? null : run;
     }
 
     /**

@@ -35,6 +35,7 @@ final class SettleTimes {
     private final ActiveClock clock;
     private final Invalidations invalidations;
     private final FailureLog failures;
+    private final DiscoveryChannel discoveries;
     private final Set<String> notices;
 
     /** The keys have no faults. */
@@ -64,11 +65,13 @@ final class SettleTimes {
             ActiveClock clock,
             Invalidations invalidations,
             FailureLog failures,
+            DiscoveryChannel discoveries,
             Set<String> notices) {
         this.timing = timing;
         this.clock = clock;
         this.invalidations = invalidations;
         this.failures = failures;
+        this.discoveries = discoveries;
         this.notices = notices;
     }
 
@@ -169,14 +172,22 @@ final class SettleTimes {
                             + " then get no faults; raise timeout_ms or, if they are a poll, send them without the request's trace context");
             return;
         }
-        extensionsByRequest
-                .computeIfAbsent(BaselineRecorder.removeFaults(experiment), key -> new ArrayList<>())
-                .add(new Extension(experiment.faults(), time));
-        failures.explainByLateWork(experiment);
+        addSettleTime(experiment, time);
         Set<String> coveredNames = callNamesByPass.get(experiment);
         if (coveredNames != null && !coveredNames.contains(call.callName())) {
             invalidations.invalidateAnswers(call.callName() + " came late after a run of [" + experiment.faults()
                     + "], which had passed without it");
+        }
+    }
+
+    /** Makes the runs of {@code experiment} and its supersets wait for at least {@code time}. */
+    synchronized void addSettleTime(Experiment experiment, Duration time) {
+        if (time.compareTo(getSettleTime(experiment)) > 0) {
+            extensionsByRequest
+                    .computeIfAbsent(BaselineRecorder.removeFaults(experiment), key -> new ArrayList<>())
+                    .add(new Extension(experiment.faults(), time));
+            discoveries.publishDiscovery(new Discovery.SettleTime(Discovery.ExperimentKey.of(experiment), time.toMillis()));
+            failures.explainByLateWork(experiment);
         }
     }
 

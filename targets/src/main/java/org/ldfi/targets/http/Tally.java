@@ -44,6 +44,11 @@ final class Tally {
         return sample;
     }
 
+    /** Decides the experiment by {@code run}, whose failure needs earlier runs and so contradicts no pass. */
+    void acceptFailure(int phase, Observation run) {
+        decision = new Decision(new Sample(phase, run, null), null);
+    }
+
     /** Records that every phase has had its run. */
     void endRound() {
         firstRoundEndNanos = roundCount++ == 0 ? System.nanoTime() : firstRoundEndNanos;

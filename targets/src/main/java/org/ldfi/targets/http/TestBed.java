@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import java.util.UUID;
+import java.time.Duration;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.List;
@@ -36,8 +38,9 @@ final class TestBed implements AutoCloseable {
     final ActiveClock clock = new ActiveClock();
     final CallNames names = new CallNames();
 
-    final Invalidations invalidations = new Invalidations();
-    final FailureLog failures = new FailureLog();
+    final DiscoveryChannel discoveries = new DiscoveryChannel();
+    final Invalidations invalidations = new Invalidations(discoveries);
+    final FailureLog failures = new FailureLog(discoveries);
     final UntracedCalls untraced;
     final BackgroundCommands backgroundCommands = new BackgroundCommands(names);
     final OtherRequests otherRequests = new OtherRequests(this);
@@ -66,6 +69,7 @@ final class TestBed implements AutoCloseable {
 
     private final Set<String> occasionalInstances = ConcurrentHashMap.newKeySet();
     private Knowledge knowledge = new Knowledge(0);
+    private boolean hasAnswered;
 
     /** Work on one copy of the system. */
     interface LeasedWork<T> {
@@ -82,21 +86,87 @@ final class TestBed implements AutoCloseable {
         this.file = file;
         this.machineLock = new MachineLock(file, "run");
         this.untraced = new UntracedCalls(
-                invalidations, failures, notices, file.timing().lateWindow());
-        this.settleTimes = new SettleTimes(file.timing(), clock, invalidations, failures, notices);
+                invalidations, failures, discoveries, notices, file.timing().lateWindow());
+        this.settleTimes = new SettleTimes(file.timing(), clock, invalidations, failures, discoveries, notices);
 
         this.pool = new CopyPool(file, names, client);
         this.executor = new RunExecutor(file, client, settleTimes, untraced, backgroundCommands);
     }
 
-    /** Returns the knowledge of the current version, after taking account of the late calls so far. */
+    /** Returns the knowledge of the current version, after taking account of the late calls and of other processes' discoveries. */
     synchronized Knowledge getKnowledge() {
+        discoveries.pollDiscoveries().forEach(this::adoptDiscovery);
         pool.listCopies().forEach(copy -> settleTimes.pollLateCalls(copy.getRegistry()));
+        if (!discoveries.isPolled) {
+            followInvalidations();
+        }
         int version = names.getVersion() + invalidations.getVersion();
         if (knowledge.version != version) {
             knowledge = new Knowledge(version);
         }
         return knowledge;
+    }
+
+    private void adoptDiscovery(Discovery discovery) {
+        if (discovery instanceof Discovery.FailedRun run) {
+            failures.addFailedRun(run);
+        } else if (discovery instanceof Discovery.ExplainedFailures explained) {
+            failures.addExplanation(explained);
+        } else if (discovery instanceof Discovery.SettleTime time) {
+            settleTimes.addSettleTime(time.experiment().toExperiment(), Duration.ofMillis(time.timeMs()));
+        } else if (discovery instanceof Discovery.BackgroundCall call) {
+            untraced.addBackgroundCall(call.callName());
+        } else if (discovery instanceof Discovery.OccasionalInstance occasional) {
+            occasionalInstances.add(occasional.instance());
+        } else if (discovery instanceof Discovery.RareCall) {
+            hasRareCall = true;
+            invalidations.invalidateTrials();
+        } else if (discovery instanceof Discovery.SingleCopy && pool.reduceToOneCopy()) {
+            failures.explainByInterference();
+        } else if (discovery instanceof Discovery.Invalidation invalidation) {
+            // If the caller polls, an earlier process ended before it had discarded its results.
+            invalidations.adoptInvalidation(invalidation.reason());
+        }
+    }
+
+    /** Records that an answer is about to be given. On a cluster, a changed name first makes the search start again. */
+    synchronized void recordAnswer() {
+        getKnowledge();
+        reportSharedState();
+        hasAnswered = true;
+    }
+
+    /** No caller polls on a cluster, where the log starts the search again. */
+    private void followInvalidations() {
+        names.clearMaskedName();
+        String name = names.pollChangedName();
+        boolean isNameInvalid = name != null && (hasAnswered || names.hasAmbiguousFault());
+        if (name != null && isNameInvalid) {
+            discoveries.publishDiscovery(new Discovery.Invalidation(UUID.randomUUID(), describeChangedName(name)));
+        }
+        if (invalidations.pollReason() != null || isNameInvalid) {
+            clearAnswers();
+        }
+    }
+
+    static String describeChangedName(String name) {
+        return "the name " + name + " proved not to identify one call in every run";
+    }
+
+    /** Records that a new search begins, which has no answers. */
+    void clearAnswers() {
+        settleTimes.clearPasses();
+        failures.clearAnswers();
+    }
+
+    /**
+     * Makes the machines of a cluster take turns if only one copy may run. {@code copies: 1} promises that machines share nothing,
+     * unless the services hold an undeclared resource.
+     */
+    void reportSharedState() {
+        if (pool.allowsOnlyOneCopy() && (file.copyCount() == null || !pool.getOutsideResources().isEmpty())) {
+            discoveries.requireOneMachine();
+        }
     }
 
     /** Performs {@code work}, and again with an exclusive lease for as long as it is disturbed. */
@@ -118,6 +188,7 @@ final class TestBed implements AutoCloseable {
         if (Objects.requireNonNullElse(file.copyCount(), pool.countUsableCopies()) > 1) {
             return work.perform(lease);
         }
+        reportSharedState();
         while (!machineLock.tryLock()) {
             Thread.sleep(LOCK_POLL_INTERVAL_MS);
             pool.checkOpen();
@@ -166,6 +237,7 @@ final class TestBed implements AutoCloseable {
             newCalls.keySet().removeAll(baseline.callKeys());
             for (Call call : newCalls.values()) {
                 extendBaselines(trial, call.callName());
+                discoveries.publishDiscovery(new Discovery.OccasionalInstance(call.instance()));
                 if (occasionalInstances.add(call.instance())
                         && !baseline.calledServices().contains(call.getService())) {
                     invalidations.invalidateAnswers(
@@ -186,6 +258,7 @@ final class TestBed implements AutoCloseable {
     synchronized void extendBaselines(Trial trial, String callName) throws TargetException {
         if (!hasRareCall) {
             hasRareCall = true;
+            discoveries.publishDiscovery(new Discovery.RareCall());
             invalidations.invalidateAnswers("only some later requests may make the call " + callName);
         }
         trial.checkCurrent();
@@ -215,6 +288,8 @@ final class TestBed implements AutoCloseable {
     /** Invalidates the answers so far, and goes on with one copy. Copies that share a database or a file disturb each other. */
     void recordInterference() {
         if (pool.reduceToOneCopy()) {
+            discoveries.publishDiscovery(new Discovery.SingleCopy());
+            reportSharedState();
             failures.explainByInterference();
             invalidations.invalidateAnswers(
                     "the copies of the services disturbed each other, as if they shared state; only one runs from now on");

@@ -34,13 +34,15 @@ final class UntracedCalls {
     private final Set<String> backgroundCalls = new HashSet<>();
     private final Invalidations invalidations;
     private final FailureLog failures;
+    private final DiscoveryChannel discoveries;
     private final Set<String> notices;
     private final Duration window;
     private Duration startTime = Duration.ZERO;
 
-    UntracedCalls(Invalidations invalidations, FailureLog failures, Set<String> notices, Duration window) {
+    UntracedCalls(Invalidations invalidations, FailureLog failures, DiscoveryChannel discoveries, Set<String> notices, Duration window) {
         this.invalidations = invalidations;
         this.failures = failures;
+        this.discoveries = discoveries;
         this.notices = notices;
         this.window = window;
     }
@@ -129,7 +131,9 @@ final class UntracedCalls {
         watchTimesByCall.merge(name, watchTime, (earlier, later) -> Collections.max(List.of(earlier, later)));
     }
 
-    private synchronized void addBackgroundCall(String name) {
+    /** Records that this process or another has found {@code name} to be a background call. */
+    synchronized void addBackgroundCall(String name) {
+        discoveries.publishDiscovery(new Discovery.BackgroundCall(name));
         if (backgroundCalls.add(name) && watchTimesByCall.containsKey(name)) {
             failures.explainByBackgroundCall(name);
             invalidations.invalidateAnswers("the call " + name + " proved to be background traffic");

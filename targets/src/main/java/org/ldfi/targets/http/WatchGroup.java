@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class WatchGroup {
     /** The watches whose runs have passed, and have shown nothing since. */
     private final List<Member> members = new ArrayList<>();
 
+    private boolean isIsolated;
     private boolean isAlone;
 
     private record Member(int index, Watch watch, CopyDriver driver, Observation run, Check check) {}
@@ -76,14 +78,15 @@ final class WatchGroup {
         if (index == 0) {
             driver.restartInPhase(watch.phase(), isWholeSystem);
             lease.copy().discardIdleMessages();
-            isAlone = watches.size() == 1 && driver.isIsolated();
+            isIsolated = driver.isIsolated();
+            isAlone = watches.size() == 1 && isIsolated;
         } else if (driver.isRarePhase(watch.phase())) {
             results.set(index, new WatchResult.Deviated());
             return true;
         } else {
             Observation deviation = driver.continueInPhase(watch.phase());
             if (deviation != null) {
-                return deviation.failure() != null && suspectRuns(index + 1, deviation.failure());
+                return deviation.failure() != null && suspectRuns(index + 1, deviation);
             }
         }
         Observation run = driver.executeRun(watch.getFaults(), watch.mode());
@@ -95,7 +98,7 @@ final class WatchGroup {
             return false;
         }
         if (run.failure() != null) {
-            return suspectRuns(index + 1, run.failure());
+            return suspectRuns(index + 1, run);
         }
         if (index == 0 ? watch.hasFiredFaults(run) : watch.passes().stream().anyMatch(run::isLike)) {
             members.add(new Member(
@@ -111,10 +114,21 @@ final class WatchGroup {
     }
 
     /** Ends the group, of whose watches the first {@code runCount} have run, and returns false. */
-    private boolean suspectRuns(int runCount, @Nullable Failure failure) {
-        Collections.fill(results.subList(0, runCount), new WatchResult.Suspected(Math.max(2, runCount), failure));
+    private boolean suspectRuns(int runCount, @Nullable Observation failedRun) {
+        WatchResult.Suspected suspected = new WatchResult.Suspected(
+                Math.max(2, runCount),
+                failedRun == null ? null : failedRun.failure(),
+                isIsolated && failedRun != null && !failedRun.hasStall() && !failedRun.hasDelaySymptom());
+        IntStream.range(0, runCount).forEach(index -> suspectRun(index, suspected));
         members.clear();
         return false;
+    }
+
+    private void suspectRun(int index, WatchResult.Suspected suspected) {
+        results.set(index, suspected);
+        if (suspected.failure() != null) {
+            bed.failures.addFailure(watches.get(index).trial().experiment(), suspected.failure(), "other runs had shared its copy");
+        }
     }
 
     private void awaitWindow() throws DisturbedRunException, TargetException, IOException, InterruptedException {
@@ -172,7 +186,7 @@ final class WatchGroup {
             if (failure != null && isAlone) {
                 failGroup(member.run().withFailure(failure), checkedTime);
             } else if (failure != null) {
-                results.set(member.index(), new WatchResult.Suspected(failuresByIndex.size(), failure));
+                suspectRun(member.index(), new WatchResult.Suspected(failuresByIndex.size(), failure, isIsolated || bed.file.keepsStatePerRun()));
             }
         }
         members.removeIf(member -> failuresByIndex.containsKey(member.index()));
@@ -218,7 +232,7 @@ final class WatchGroup {
     }
 
     private void failGroup(Observation run, @Nullable Duration checkLifetime) {
-        suspectRuns(watches.size(), run.failure());
+        suspectRuns(watches.size(), run);
         if (isAlone) {
             results.set(0, new WatchResult.Failed(run, true, checkLifetime));
         }

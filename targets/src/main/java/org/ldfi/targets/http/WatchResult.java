@@ -17,8 +17,15 @@ sealed interface WatchResult {
      */
     record Failed(Observation run, boolean isLate, @Nullable Duration checkLifetime) implements WatchResult {}
 
-    /** Something happened that any of {@code suspectCount} runs may have caused: a {@code failure}, or else a command. */
-    record Suspected(int suspectCount, @Nullable Failure failure) implements WatchResult {}
+    /**
+     * Something happened that any of {@code suspectCount} runs may have caused: a {@code failure}, or else a command.
+     *
+     * @param isCausedByGroup whether delays, and runs from before the group, are ruled out as its cause
+     */
+    record Suspected(int suspectCount, @Nullable Failure failure, boolean isCausedByGroup) implements WatchResult {}
+
+    /** The failure of {@code run} showed in one window of its group, and did not recur when the group was repeated. */
+    record Unexplained(Observation run) implements WatchResult {}
 
     /** The run was not like its passes. */
     record Deviated() implements WatchResult {}

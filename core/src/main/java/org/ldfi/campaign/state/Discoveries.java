@@ -1,0 +1,115 @@
+package org.ldfi.campaign.state;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.ldfi.campaign.proto.Discovery;
+import org.ldfi.campaign.proto.DiscoveryRecord;
+import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.model.CampaignContext;
+import org.ldfi.solver.SolverCodec;
+
+/** The logged {@linkplain CampaignContext discoveries} of one campaign, and the rules for the results that they invalidate. */
+public final class Discoveries {
+    /** The task id of a report that has only discoveries. */
+    public static final long TASK_ID = -2;
+
+    private final List<Discovery> discoveries = new ArrayList<>();
+    private final Set<String> texts = new HashSet<>();
+    private final DiscoveryRecord.Builder record;
+    private boolean needsOneMachine;
+
+    Discoveries(DiscoveryRecord initialRecord) {
+        this.record = initialRecord.toBuilder().clearDiscoveries();
+        initialRecord.getDiscoveriesList().forEach(this::addDiscovery);
+    }
+
+    /** Returns the discoveries from {@code startIndex} on. */
+    public List<Discovery> listDiscoveries(int startIndex) {
+        return discoveries.subList(Math.max(0, Math.min(startIndex, discoveries.size())), discoveries.size());
+    }
+
+    /** Returns whether the workers of only one machine may run experiments at any time. */
+    public boolean needsOneMachine() {
+        return needsOneMachine;
+    }
+
+    /** Adds the discoveries of {@code report} that are new. */
+    void applyReport(TaskReport report, CampaignData data, Membership membership) {
+        for (Discovery discovery : report.getDiscoveriesList()) {
+            if (!texts.contains(discovery.getText())) {
+                String reason = findRestartReason(discovery, data, membership);
+                addDiscovery(discovery.toBuilder().setRestartReason(reason).build());
+                if (!reason.isEmpty()) {
+                    record.setPendingRestartReason(reason);
+                }
+            }
+        }
+    }
+
+    /** Returns an empty string if {@code discovery} invalidates no result. */
+    private static String findRestartReason(Discovery discovery, CampaignData data, Membership membership) {
+        if (discovery.hasFailedExperiment() && data.hasPass(discovery.getFailedExperiment())) {
+            return "a run of [" + SolverCodec.decodeExperiment(discovery.getFailedExperiment()).faults()
+                    + "] failed after that set had passed";
+        }
+        if (discovery.getNeedsOneMachine()
+                && membership.streamMembers().map(WorkerIdentity::getMachine).distinct().count() > 1) {
+            return "the services of different machines may share state, so only one machine runs them at a time";
+        }
+        return discovery.getRestartReason();
+    }
+
+    private void addDiscovery(Discovery discovery) {
+        discoveries.add(discovery);
+        texts.add(discovery.getText());
+        needsOneMachine |= discovery.getNeedsOneMachine();
+    }
+
+    /** Returns whether {@code report} belongs to an earlier search, or is a pass that began without a failure of its experiment. */
+    boolean isOutdated(TaskReport report) {
+        for (Discovery discovery : listDiscoveries(report.getDiscoveryCount())) {
+            if (!discovery.getRestartReason().isEmpty()
+                    || (discovery.hasFailedExperiment()
+                            && report.getResult().hasRan()
+                            && TargetChecks.isPass(report.getResult().getRan().getJudgement())
+                            && discovery.getFailedExperiment().equals(TaskReports.parseRun(report).getExperiment()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isRestartPending() {
+        return !record.getPendingRestartReason().isEmpty();
+    }
+
+    void recordRestart(int discardedExperimentCount) {
+        if (discardedExperimentCount > 0) {
+            record.setDiscardedExperimentCount(record.getDiscardedExperimentCount() + discardedExperimentCount)
+                    .setLastRestartReason(record.getPendingRestartReason());
+        }
+        record.clearPendingRestartReason();
+    }
+
+    List<String> listNotices() {
+        return record.getDiscardedExperimentCount() == 0
+                ? List.of()
+                : List.of("the search started again, because " + record.getLastRestartReason()
+                        + "; experiments that it discarded and does not count: " + record.getDiscardedExperimentCount());
+    }
+
+    /** Forgets everything, since the target of another search version may not understand the texts. */
+    void clearDiscoveries() {
+        discoveries.clear();
+        texts.clear();
+        record.clear();
+        needsOneMachine = false;
+    }
+
+    DiscoveryRecord toRecord() {
+        return record.clone().addAllDiscoveries(discoveries).build();
+    }
+}

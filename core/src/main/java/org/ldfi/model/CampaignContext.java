@@ -1,0 +1,26 @@
+package org.ldfi.model;
+
+import java.util.List;
+
+/**
+ * The campaign for which a target runs. A <em>discovery</em> is a text that a target adds to the campaign's log, from which the
+ * targets of all workers read it, also after a resume. Equal texts are logged once. No method blocks. Thread-safe.
+ */
+public interface CampaignContext {
+    List<Request> listRequests();
+
+    /** Returns the logged discoveries from {@code startIndex} on, in the order of the log. */
+    List<String> listDiscoveries(int startIndex);
+
+    /** Logs {@code text} at once, and no later than any result that this worker reports afterwards. */
+    void addDiscovery(String text);
+
+    /** Adds a discovery that contradicts each pass of {@code experiment} that began without it. */
+    void addFailure(String text, Experiment experiment);
+
+    /** Adds a discovery that invalidates all results so far. */
+    void restartSearch(String text, String reason);
+
+    /** Lets the workers of only one machine run experiments at any time. This discovery has an empty text. */
+    void requireOneMachine();
+}

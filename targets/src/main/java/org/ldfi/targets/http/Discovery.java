@@ -1,0 +1,57 @@
+package org.ldfi.targets.http;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+
+/**
+ * What one process has learned about the services, and all processes of the campaign need. It is logged as JSON. Equal ones are logged
+ * once, so those that can recur have an {@code id}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface Discovery {
+    /** An {@link Experiment} in JSON. */
+    record ExperimentKey(long seed, Map<String, String> request, List<String> faults) {
+        static ExperimentKey of(Experiment experiment) {
+            return new ExperimentKey(experiment.seed(), experiment.request().attributes(), experiment.faults().getIds());
+        }
+
+        Experiment toExperiment() {
+            return new Experiment(seed, new Request(request), FaultSet.parse(faults));
+        }
+    }
+
+    /** A run has failed. It is void if it has an {@code explanation}. */
+    record FailedRun(UUID id, ExperimentKey experiment, String reason, boolean isFinal, @Nullable String explanation)
+            implements Discovery {}
+
+    /** The failures of {@code experiment} so far had another cause than its faults. */
+    record ExplainedFailures(UUID id, ExperimentKey experiment, String explanation, boolean needsRefutation)
+            implements Discovery {}
+
+    /** The answers so far are invalid. */
+    record Invalidation(UUID id, String reason) implements Discovery {}
+
+    /** See {@link SettleTimes}. */
+    record SettleTime(ExperimentKey experiment, long timeMs) implements Discovery {}
+
+    /** See {@link UntracedCalls}. */
+    record BackgroundCall(String callName) implements Discovery {}
+
+    /** See {@link CallNames}. */
+    record NamingRule(List<String> rule) implements Discovery {}
+
+    /** Some call comes only after many requests. */
+    record RareCall() implements Discovery {}
+
+    /** Only some later requests call {@code instance}. */
+    record OccasionalInstance(String instance) implements Discovery {}
+
+    /** The copies of the services have disturbed each other, so only one may run. */
+    record SingleCopy() implements Discovery {}
+}

@@ -1,0 +1,81 @@
+package org.ldfi.targets.http;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CampaignContext;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Exchanges {@linkplain Discovery discoveries} with the log of the current campaign, if there is one. Thread-safe. */
+final class DiscoveryChannel {
+    /** Those that this process has made or read, in that order. */
+    private final Set<Discovery> knownDiscoveries = new LinkedHashSet<>();
+
+    private @Nullable CampaignContext campaign;
+    private int readCount;
+
+    /** Whether the caller polls for invalidations and notices, and starts the search again. A worker of a cluster does not. */
+    volatile boolean isPolled;
+
+    /** The output of {@code build_id}: empty without that command, and null until it is read. */
+    volatile @Nullable String buildId;
+
+    /** A worker with another {@code buildId} may be left out of the campaign, so its failures must not count. */
+    record Entry(@Nullable String buildId, Discovery discovery) {}
+
+    /** Continues with the log of {@code newCampaign}. A search that starts again in this process has a new one, which gets all that is known. */
+    synchronized void joinCampaign(CampaignContext newCampaign) {
+        campaign = newCampaign;
+        readCount = 0;
+        knownDiscoveries.stream()
+                .filter(discovery -> !(discovery instanceof Discovery.Invalidation))
+                .forEach(this::logDiscovery);
+    }
+
+    synchronized void publishDiscovery(Discovery discovery) {
+        if (knownDiscoveries.add(discovery)) {
+            logDiscovery(discovery);
+        }
+    }
+
+    private void logDiscovery(Discovery discovery) {
+        if (campaign == null) {
+            return;
+        }
+        String text = JsonMapper.shared().writeValueAsString(new Entry(buildId, discovery));
+        if (discovery instanceof Discovery.Invalidation invalidation && !isPolled) {
+            campaign.restartSearch(text, invalidation.reason());
+        } else if (discovery instanceof Discovery.FailedRun run
+                && run.explanation() == null
+                && !run.experiment().faults().isEmpty()) {
+            campaign.addFailure(text, run.experiment().toExperiment());
+        } else {
+            campaign.addDiscovery(text);
+        }
+    }
+
+    synchronized void requireOneMachine() {
+        if (campaign != null && !isPolled) {
+            campaign.requireOneMachine();
+        }
+    }
+
+    /** Returns what other processes with this build have logged since the last poll. */
+    synchronized List<Discovery> pollDiscoveries() {
+        List<Discovery> discoveries = new ArrayList<>();
+        String ownBuildId = buildId;
+        if (campaign == null || ownBuildId == null) {
+            return discoveries;
+        }
+        for (String text : campaign.listDiscoveries(readCount)) {
+            readCount++;
+            Entry entry = text.isEmpty() ? null : JsonMapper.shared().readValue(text, Entry.class);
+            if (entry != null && ownBuildId.equals(entry.buildId()) && knownDiscoveries.add(entry.discovery())) {
+                discoveries.add(entry.discovery());
+            }
+        }
+        return discoveries;
+    }
+}
