@@ -1,8 +1,8 @@
 package org.ldfi.campaign;
 
-import org.ldfi.model.CampaignContext;
 import java.util.Map;
 import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 

@@ -1,11 +1,11 @@
 package org.ldfi.targets;
 
-import org.ldfi.model.CampaignContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.DoubleFunction;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;

@@ -23,12 +23,14 @@ public final class InProcessCluster implements Closeable {
     /** Opens or creates the log in {@code directory}. */
     public InProcessCluster(Path directory) throws IOException {
         log = new LocalLog(Files.createDirectories(directory).resolve("log"));
-        coordinator = new Coordinator(log, loop, loop, new FileArchiveStore(directory.resolve("archive")), CoordinatorOptions.DEFAULT);
+        coordinator = new Coordinator(
+                log, loop, loop, new FileArchiveStore(directory.resolve("archive")), CoordinatorOptions.DEFAULT);
         log.start(coordinator);
     }
 
     public void startWorker(String machine, TargetProvider targets) {
-        workers.add(new LocalWorker(new WorkerOptions("worker-" + workers.size(), machine, 1, Map.of()), coordinator, targets));
+        workers.add(new LocalWorker(
+                new WorkerOptions("worker-" + workers.size(), machine, 1, Map.of()), coordinator, targets));
     }
 
     public CampaignClient getClient() {

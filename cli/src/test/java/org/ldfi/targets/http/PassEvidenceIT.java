@@ -9,7 +9,6 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
@@ -271,7 +269,8 @@ class PassEvidenceIT extends CampaignTestBase {
 
     @ParameterizedTest
     @CsvSource({"leaking_pool, a later request without faults fails", "overflowing_buffer, violated"})
-    void aLastingFailureThatNeedsTheFaultInSeveralRequestsFailsTheSet(String role, String expectedReason) throws Exception {
+    void aLastingFailureThatNeedsTheFaultInSeveralRequestsFailsTheSet(String role, String expectedReason)
+            throws Exception {
         try (TargetFactory factory = createFactory(formatFile(role, KEYED_CHECK))) {
             assertFailure(judgePlan(factory, "b", ERROR), Outcome.VIOLATION, expectedReason);
             // The search confirms a finding by a second experiment.
@@ -282,9 +281,11 @@ class PassEvidenceIT extends CampaignTestBase {
     /** The check of a run is repeated only in its window. It fails there once, while earlier runs may have left work in the system. */
     @Test
     void aFailureInASharedWindowThatDoesNotRecurIsFlaky() throws Exception {
-        String check = "expect: {command: 'test -z \"$LDFI_FAULTS\" || mkdir %s/$LDFI_RUN_ID || ! mkdir %1$s/failed'}\n".formatted(directory);
+        String check = "expect: {command: 'test -z \"$LDFI_FAULTS\" || mkdir %s/$LDFI_RUN_ID || ! mkdir %1$s/failed'}\n"
+                .formatted(directory);
 
-        assertThat(judgeFaults(formatFile("untraced_fallback --fixed", ONE_RUN + check + "stateless: true"), ERROR).reason())
+        assertThat(judgeFaults(formatFile("untraced_fallback --fixed", ONE_RUN + check + "stateless: true"), ERROR)
+                        .reason())
                 .startsWith("flaky")
                 .contains("only some of its waits");
     }

@@ -48,9 +48,12 @@ class SharedDiscoveriesIT extends CampaignTestBase {
     @Test
     void aFailureThatAStoppedWorkerHasSeenPreventsAPass() throws IOException {
         String check = "test -z \"$LDFI_FAULTS\" -o -e %s/resumed && exit 0; echo >> %1$s/failures;"
- + " test $(wc -l < %1$s/failures) -le 5 && exit 1; touch %1$s/blocked;"
+                + " test $(wc -l < %1$s/failures) -le 5 && exit 1; touch %1$s/blocked;"
                 + " until test -e %1$s/resumed; do sleep 0.1; done";
-        String text = formatFile("untraced_fallback --fixed", 0, "stateless: true\nrepeats: 10\nexpect: {command: '" + check.formatted(directory) + "'}");
+        String text = formatFile(
+                "untraced_fallback --fixed",
+                0,
+                "stateless: true\nrepeats: 10\nexpect: {command: '" + check.formatted(directory) + "'}");
         long campaignId;
         try (InProcessCluster cluster = startCluster(text, "a")) {
             campaignId = submitCampaign(cluster, "a");
@@ -60,14 +63,16 @@ class SharedDiscoveriesIT extends CampaignTestBase {
         }
 
         try (InProcessCluster cluster = startCluster(text, "a")) {
-            assertThat(awaitEnd(cluster, campaignId).getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_FLAKY);
+            assertThat(awaitEnd(cluster, campaignId).getSummary().getStopReason())
+                    .isEqualTo(StopReason.STOP_REASON_FLAKY);
         }
     }
 
     @Test
     void aRareCallThatOneWorkerDiscoversStartsTheSearchAgain() throws IOException {
         String store = formatService("store", "leaf", 1);
-        String text = formatFile("rare_second_call", 0, "").replace(store, store.replace("replicas:", "routes: ['/item/*'], replicas:"));
+        String text = formatFile("rare_second_call", 0, "")
+                .replace(store, store.replace("replicas:", "routes: ['/item/*'], replicas:"));
         try (InProcessCluster cluster = startCluster(text, "a", "b")) {
             CampaignStatus status = awaitEnd(cluster, submitCampaign(cluster, "a"));
 
@@ -78,7 +83,8 @@ class SharedDiscoveriesIT extends CampaignTestBase {
 
     @Test
     void machinesTakeTurnsOnServicesThatMayShareState() throws IOException {
-        String reset = "reset: 'mkdir %s || touch %1$s.overlaps; sleep 0.3; rm -rf %1$s'".formatted(directory.resolve("runs"));
+        String reset =
+                "reset: 'mkdir %s || touch %1$s.overlaps; sleep 0.3; rm -rf %1$s'".formatted(directory.resolve("runs"));
         try (InProcessCluster cluster = startCluster(formatFile("retry_budget", 0, "repeats: 1\n" + reset), "a", "b")) {
             CampaignStatus status = awaitEnd(cluster, submitCampaign(cluster, "a"));
 
@@ -88,15 +94,19 @@ class SharedDiscoveriesIT extends CampaignTestBase {
     }
 
     private static void assertFindings(CampaignStatus status, String... expectedFaults) {
-        assertThat(status.getSummary().getVerdict()).as(status.getNoticesList().toString()).isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+        assertThat(status.getSummary().getVerdict())
+                .as(status.getNoticesList().toString())
+                .isEqualTo(Verdict.VERDICT_BUGS_FOUND);
         assertThat(CampaignClient.decodeFindings(status))
                 .map(finding -> finding.experiment().faults().toString())
                 .containsExactly(expectedFaults);
     }
 
     private String formatFile(String role, int windowMs, String settings) throws IOException {
-        Path file = writeServices(formatVerdictService("front", role) + formatService("store", "leaf", 1)
-                + formatVerdictService("backup", "backup") + settings);
+        Path file = writeServices(formatVerdictService("front", role)
+                + formatService("store", "leaf", 1)
+                + formatVerdictService("backup", "backup")
+                + settings);
         return Files.readString(file)
                 .replace("${run_id}", "${run_id}_${request.plan}")
                 .replace("late_window_ms: 2000", "late_window_ms: " + windowMs);
@@ -108,15 +118,20 @@ class SharedDiscoveriesIT extends CampaignTestBase {
         for (String machine : machines) {
             Path machineDirectory = Files.createDirectories(directory.resolve("machine-" + machine));
             TargetSpec spec = new TargetSpec.HttpServices("services.yaml", text, machineDirectory.toString());
-            cluster.startWorker(machine, new SpecTargetProvider(target -> spec, new MeshHostRegistry(new ClusterDirectory(directory))));
+            cluster.startWorker(
+                    machine,
+                    new SpecTargetProvider(target -> spec, new MeshHostRegistry(new ClusterDirectory(directory))));
         }
-        await().atMost(TIMEOUT).until(() -> cluster.getClient().getClusterStatus().getLiveWorkerCount() == machines.length);
+        await().atMost(TIMEOUT)
+                .until(() -> cluster.getClient().getClusterStatus().getLiveWorkerCount() == machines.length);
         return cluster;
     }
 
     private static long submitCampaign(InProcessCluster cluster, String... plans) {
-        List<Request> requests = Stream.of(plans).map(plan -> new Request(Map.of("plan", plan))).toList();
-        CampaignDefinition.Builder definition = Definitions.createDefinition("services", 1, requests, SearchOptions.Mode.WHOLE_RUN);
+        List<Request> requests =
+                Stream.of(plans).map(plan -> new Request(Map.of("plan", plan))).toList();
+        CampaignDefinition.Builder definition =
+                Definitions.createDefinition("services", 1, requests, SearchOptions.Mode.WHOLE_RUN);
         definition.getTargetBuilder().setIsSelfContained(false);
         definition.getSearchOptionsBuilder().clearFaultKinds().addFaultKinds("error");
         return cluster.getClient().submitCampaign(definition.build()).getCampaignId();

@@ -1,6 +1,5 @@
 package org.ldfi.cluster.node;
 
-import org.ldfi.model.CampaignContext;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -8,6 +7,7 @@ import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.cluster.config.MeshHostRegistry;
 import org.ldfi.cluster.config.TargetRegistry;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;

@@ -160,7 +160,10 @@ final class Dispatcher {
         for (CampaignQueue queue : queuesById.values()) {
             if (queue.campaign.needsTargetChecks() && isDue.test(queue)) {
                 for (Session session : candidates) {
-                    if (session.isWaiting() && session.hasFreeSlot() && session.needsControlRun(queue) && !awaitsOtherMachine(session, queue)) {
+                    if (session.isWaiting()
+                            && session.hasFreeSlot()
+                            && session.needsControlRun(queue)
+                            && !awaitsOtherMachine(session, queue)) {
                         TaskEntry entry = queue.createControlEntry();
                         session.addLease(entry, nowMs);
                         session.grantedEntries.add(entry);
@@ -268,7 +271,10 @@ final class Dispatcher {
             Session session, Predicate<CampaignQueue> isAllowed, Predicate<TaskEntry> fitsSlot) {
         TaskEntry chosen = null;
         for (CampaignQueue queue : queuesById.values()) {
-            if (!isAllowed.test(queue) || !hasWork(queue) || session.isBackingOff(queue, nowMs) || awaitsOtherMachine(session, queue)) {
+            if (!isAllowed.test(queue)
+                    || !hasWork(queue)
+                    || session.isBackingOff(queue, nowMs)
+                    || awaitsOtherMachine(session, queue)) {
                 continue;
             }
             order.updateVirtualTime(queue);

@@ -35,7 +35,11 @@ final class PollReplies {
     boolean hasCampaignChange(Session session) {
         for (HeldCampaign held : session.poll.getCampaignsList()) {
             CampaignQueue queue = dispatcher.findQueue(held.getCampaignId());
-            if (queue == null || !queue.campaign.getDiscoveries().listDiscoveries(held.getDiscoveryCount()).isEmpty()) {
+            if (queue == null
+                    || !queue.campaign
+                            .getDiscoveries()
+                            .listDiscoveries(held.getDiscoveryCount())
+                            .isEmpty()) {
                 return true;
             }
         }
@@ -78,7 +82,8 @@ final class PollReplies {
                 .map(update -> completeUpdate(update, session, heldById.get(update.getCampaignId())))
                 .filter(update -> update.getEnded()
                         || update.hasDefinition()
-                        || update.hasDeltas() || update.getDiscoveriesCount() > 0
+                        || update.hasDeltas()
+                        || update.getDiscoveriesCount() > 0
                         || update.getLeasesCount() > 0
                         || update.getRevokedTaskIdsCount() > 0)
                 .toList();
@@ -117,7 +122,8 @@ final class PollReplies {
         if (update.getLeasesCount() > 0 && queue.campaign.needsTargetChecks()) {
             update.setControlExperiment(queue.getControlExperiment());
         }
-        update.addAllDiscoveries(queue.campaign.getDiscoveries().listDiscoveries(held == null ? 0 : held.getDiscoveryCount()));
+        update.addAllDiscoveries(
+                queue.campaign.getDiscoveries().listDiscoveries(held == null ? 0 : held.getDiscoveryCount()));
         CampaignBlobs blobs = queue.campaign.getBlobs();
         if (held == null) {
             update.setDefinition(blobs.createReference(BlobKind.BLOB_KIND_DEFINITION, 0, maxInlineBytes));

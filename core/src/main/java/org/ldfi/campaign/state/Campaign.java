@@ -53,7 +53,8 @@ public final class Campaign {
                 .clearCountedTaskIds()
                 .clearFailedAttempts()
                 .clearTargetChecks()
-                .clearFailureWitnesses().clearDiscoveries()
+                .clearFailureWitnesses()
+                .clearDiscoveries()
                 .clearChunkCounts();
         this.summary = record.getStatusBuilder().getSummaryBuilder();
         this.data = data;

@@ -1,6 +1,5 @@
 package org.ldfi.campaign.state;
 
-import org.ldfi.solver.proto.ExperimentMessage;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +20,7 @@ import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.proto.CountedExperimentMessage;
+import org.ldfi.solver.proto.ExperimentMessage;
 import org.ldfi.solver.proto.TaskResultMessage;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -122,7 +122,8 @@ final class CampaignData {
         return getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
                 .streamItems()
                 .map(item -> SolverCodec.parseMessage(CountedExperimentMessage.parser(), item))
-                .anyMatch(counted -> counted.getExperiment().equals(experiment) && TargetChecks.isPass(counted.getJudgement()));
+                .anyMatch(counted ->
+                        counted.getExperiment().equals(experiment) && TargetChecks.isPass(counted.getJudgement()));
     }
 
     void addBudgetChange(long maxExperiments) {

@@ -52,11 +52,17 @@ public final class Discoveries {
     /** Returns an empty string if {@code discovery} invalidates no result. */
     private static String findRestartReason(Discovery discovery, CampaignData data, Membership membership) {
         if (discovery.hasFailedExperiment() && data.hasPass(discovery.getFailedExperiment())) {
-            return "a run of [" + SolverCodec.decodeExperiment(discovery.getFailedExperiment()).faults()
-                    + "] failed after that set had passed";
+            return "a run of ["
+                    + SolverCodec.decodeExperiment(discovery.getFailedExperiment())
+                            .faults() + "] failed after that set had passed";
         }
         if (discovery.getNeedsOneMachine()
-                && membership.streamMembers().map(WorkerIdentity::getMachine).distinct().count() > 1) {
+                && membership
+                                .streamMembers()
+                                .map(WorkerIdentity::getMachine)
+                                .distinct()
+                                .count()
+                        > 1) {
             return "the services of different machines may share state, so only one machine runs them at a time";
         }
         return discovery.getRestartReason();
@@ -75,7 +81,9 @@ public final class Discoveries {
                     || (discovery.hasFailedExperiment()
                             && report.getResult().hasRan()
                             && TargetChecks.isPass(report.getResult().getRan().getJudgement())
-                            && discovery.getFailedExperiment().equals(TaskReports.parseRun(report).getExperiment()))) {
+                            && discovery
+                                    .getFailedExperiment()
+                                    .equals(TaskReports.parseRun(report).getExperiment()))) {
                 return true;
             }
         }
@@ -98,7 +106,8 @@ public final class Discoveries {
         return record.getDiscardedExperimentCount() == 0
                 ? List.of()
                 : List.of("the search started again, because " + record.getLastRestartReason()
-                        + "; experiments that it discarded and does not count: " + record.getDiscardedExperimentCount());
+                        + "; experiments that it discarded and does not count: "
+                        + record.getDiscardedExperimentCount());
     }
 
     /** Forgets everything, since the target of another search version may not understand the texts. */

@@ -1,11 +1,11 @@
 package org.ldfi.campaign.worker;
 
-import org.ldfi.campaign.proto.Discovery;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.state.TargetChecks;
@@ -77,7 +77,8 @@ final class ExperimentRunner {
         try {
             targets.loadFactory();
             if (targets.discoveries.listPendingDiscoveries().stream().anyMatch(Discovery::getNeedsOneMachine)) {
-                return Reports.ofFailure(FailureKind.FAILURE_KIND_WORKER, "another machine may be running the target", false);
+                return Reports.ofFailure(
+                        FailureKind.FAILURE_KIND_WORKER, "another machine may be running the target", false);
             }
             Run run;
             try {

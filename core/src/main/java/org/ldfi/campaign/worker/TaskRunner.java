@@ -8,7 +8,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.Futures;
-import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;

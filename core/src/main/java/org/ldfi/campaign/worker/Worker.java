@@ -1,6 +1,5 @@
 package org.ldfi.campaign.worker;
 
-import org.ldfi.campaign.state.Discoveries;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.state.Discoveries;
 import org.ldfi.solver.SearchVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -171,7 +171,8 @@ public final class Worker {
         campaignsById.forEach((id, campaign) -> heldById.put(
                 id,
                 HeldCampaign.newBuilder()
-                        .setCampaignId(id).setDiscoveryCount(campaign.discoveries.getLoggedCount())
+                        .setCampaignId(id)
+                        .setDiscoveryCount(campaign.discoveries.getLoggedCount())
                         .setLineageVersion(campaign.getRequestedVersion())
                         .addAllTaskIds(campaign.taskIds)));
         reporter.streamUnacknowledged().forEach(report -> {
@@ -234,9 +235,11 @@ public final class Worker {
                 // leases back.
                 return;
             }
-            campaign = new LoadedCampaign(update.getCampaignId(), createDiscoveries(update.getCampaignId()), chunks, this::scheduleAdvance);
+            campaign = new LoadedCampaign(
+                    update.getCampaignId(), createDiscoveries(update.getCampaignId()), chunks, this::scheduleAdvance);
             campaignsById.put(campaign.id, campaign);
-        } else if (update.getDiscoveriesList().stream().anyMatch(discovery -> !discovery.getRestartReason().isEmpty())) {
+        } else if (update.getDiscoveriesList().stream()
+                .anyMatch(discovery -> !discovery.getRestartReason().isEmpty())) {
             LoadedCampaign successor = campaign.createSuccessor();
             unloadCampaign(campaign);
             if (successor.definition == null) {

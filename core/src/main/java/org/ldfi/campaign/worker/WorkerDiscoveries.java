@@ -62,7 +62,8 @@ final class WorkerDiscoveries implements CampaignContext {
 
     @Override
     public void addFailure(String text, Experiment experiment) {
-        reportDiscovery(Discovery.newBuilder().setText(text).setFailedExperiment(SolverCodec.encodeExperiment(experiment)));
+        reportDiscovery(
+                Discovery.newBuilder().setText(text).setFailedExperiment(SolverCodec.encodeExperiment(experiment)));
     }
 
     @Override

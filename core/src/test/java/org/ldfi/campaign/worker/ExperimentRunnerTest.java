@@ -1,6 +1,5 @@
 package org.ldfi.campaign.worker;
 
-import org.ldfi.campaign.proto.PinnedTarget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -14,6 +13,7 @@ import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.simulation.Breakage;
 import org.ldfi.mesh.emulator.Emulator;
@@ -50,8 +50,7 @@ class ExperimentRunnerTest {
                 .build();
         StallMeter stalls = new StallMeter(loop);
         stalls.start(() -> {});
-        ExperimentRunner runner = new ExperimentRunner(
-                definition, createPool(target), loop, stalls);
+        ExperimentRunner runner = new ExperimentRunner(definition, createPool(target), loop, stalls);
         SearchWorker search = new SearchWorker(SolverCodec.decodeOptions(definition.getSearchOptions()));
         Experiment control = new Experiment(1, request, FaultSet.EMPTY);
         Experiment faulty = new Experiment(1, request, FaultSet.EMPTY.with(new Fault(FaultKind.CRASH, "unused.0")));
@@ -127,6 +126,7 @@ class ExperimentRunnerTest {
     }
 
     private static TargetPool createPool(Target target) {
-        return new TargetPool(pinned -> () -> target, PinnedTarget.getDefaultInstance(), new WorkerDiscoveries(discoveries -> {}));
+        return new TargetPool(
+                pinned -> () -> target, PinnedTarget.getDefaultInstance(), new WorkerDiscoveries(discoveries -> {}));
     }
 }

@@ -18,7 +18,10 @@ sealed interface Discovery {
     /** An {@link Experiment} in JSON. */
     record ExperimentKey(long seed, Map<String, String> request, List<String> faults) {
         static ExperimentKey of(Experiment experiment) {
-            return new ExperimentKey(experiment.seed(), experiment.request().attributes(), experiment.faults().getIds());
+            return new ExperimentKey(
+                    experiment.seed(),
+                    experiment.request().attributes(),
+                    experiment.faults().getIds());
         }
 
         Experiment toExperiment() {
@@ -27,8 +30,12 @@ sealed interface Discovery {
     }
 
     /** A run has failed. It is void if it has an {@code explanation}. */
-    record FailedRun(UUID id, ExperimentKey experiment, String reason, boolean isFinal, @Nullable String explanation)
-            implements Discovery {}
+    record FailedRun(
+            UUID id,
+            ExperimentKey experiment,
+            String reason,
+            boolean isFinal,
+            @Nullable String explanation) implements Discovery {}
 
     /** The failures of {@code experiment} so far had another cause than its faults. */
     record ExplainedFailures(UUID id, ExperimentKey experiment, String explanation, boolean needsRefutation)

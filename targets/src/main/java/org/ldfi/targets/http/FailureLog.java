@@ -1,16 +1,16 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.Discovery.ExperimentKey;
-import java.util.UUID;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.targets.http.Discovery.ExperimentKey;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunClassifier.Sample;
 
@@ -49,7 +49,10 @@ final class FailureLog {
         Entry entry = entriesByExperiment.get(experiment);
         if (failure != null) {
             Discovery.FailedRun run = new Discovery.FailedRun(
-                    UUID.randomUUID(), ExperimentKey.of(experiment), failure.reason(), failure.isFinal(),
+                    UUID.randomUUID(),
+                    ExperimentKey.of(experiment),
+                    failure.reason(),
+                    failure.isFinal(),
                     sample.voidCause() == null ? null : sample.voidCause().description);
             // Further failures of the same kind change no decision of another process.
             if (entry == null || (sample.isCounted() ? entry.unexplainedCount == 0 : !entry.needsRefutation)) {
@@ -63,7 +66,8 @@ final class FailureLog {
 
     /** Records the failure of a run that was to count, in this process or another. */
     synchronized void addFailedRun(Discovery.FailedRun run) {
-        updateEntry(run.experiment().toExperiment(), run.reason(), run.isFinal(), run.explanation()).needsRefutation = true;
+        updateEntry(run.experiment().toExperiment(), run.reason(), run.isFinal(), run.explanation()).needsRefutation =
+                true;
     }
 
     /** Records a failure. {@code explanation} is null unless something other than the fault set may have caused it. */
@@ -129,8 +133,8 @@ final class FailureLog {
     }
 
     private void explainFailures(Experiment experiment, String explanation, boolean needsRefutation) {
-        Discovery.ExplainedFailures explained =
-                new Discovery.ExplainedFailures(UUID.randomUUID(), ExperimentKey.of(experiment), explanation, needsRefutation);
+        Discovery.ExplainedFailures explained = new Discovery.ExplainedFailures(
+                UUID.randomUUID(), ExperimentKey.of(experiment), explanation, needsRefutation);
         discoveries.publishDiscovery(explained);
         addExplanation(explained);
     }

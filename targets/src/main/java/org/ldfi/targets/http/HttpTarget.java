@@ -31,7 +31,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     private final TestBed bed;
     private final ExperimentJudge judge;
 
-
     private volatile boolean skipsLateWork;
 
     private interface Action<T> {
@@ -42,7 +41,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         this.bed = bed;
         this.judge = new ExperimentJudge(bed);
     }
-
 
     @Override
     public void skipLateWork() {
@@ -55,10 +53,10 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             Evidence evidence = judge.judgeExperiment(experiment, !skipsLateWork);
             bed.recordAnswer();
             Experiment localExperiment = bed.getKnowledge().aliases.resolveExperiment(experiment);
-            return completeEvidence(evidence, bed.discoveries.isPolled ? listGaps() : listNotices(localExperiment::equals));
+            return completeEvidence(
+                    evidence, bed.discoveries.isPolled ? listGaps() : listNotices(localExperiment::equals));
         });
     }
-
 
     /** A gap decides the verdict, so it is stored with the results. */
     private List<String> listGaps() {
@@ -98,9 +96,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         bed.getKnowledge();
         String reason = bed.invalidations.pollReason();
         String name = bed.names.pollChangedName();
-        return reason == null && name != null
-                ? TestBed.describeChangedName(name)
-                : reason;
+        return reason == null && name != null ? TestBed.describeChangedName(name) : reason;
     }
 
     @Override

@@ -1,12 +1,12 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.model.CampaignContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.InputException;

@@ -237,15 +237,13 @@ final class LateWorkWatch {
      * one, and a later request may cancel it. The check must also see each run after the others, however late it is repeated.
      */
     private Placement choosePlacement(Watch watch) {
-        boolean canShare = bed.file.isStateless() && watch.baseline().isUniform(false)
+        boolean canShare = bed.file.isStateless()
+                && watch.baseline().isUniform(false)
                 && watch.mode() != RunMode.HELD
                 && (bed.file.expectation().command() == null || bed.file.keepsStatePerRun())
                 && !bed.executor.checks.mayHaveExpired(
                         watch.trial().experiment(), bed.file.timing().lateWindow());
-        return new Placement(
-                canShare ? Integer.MAX_VALUE : 1,
-                false,
-                false);
+        return new Placement(canShare ? Integer.MAX_VALUE : 1, false, false);
     }
 
     /** Returns whether the watch of the request without faults shows the same as {@code failed}. Later watches allow for that. */

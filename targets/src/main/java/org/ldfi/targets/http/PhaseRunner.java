@@ -1,7 +1,7 @@
 package org.ldfi.targets.http;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -226,7 +226,8 @@ final class PhaseRunner {
             if (run.failure() != null) {
                 Observation lastingRun = findLastingFailure(run, run.failure());
                 if (lastingRun != null) {
-                    bed.notices.add("some fault sets fail only once their faults have hit several requests to the same processes");
+                    bed.notices.add(
+                            "some fault sets fail only once their faults have hit several requests to the same processes");
                     tally.acceptFailure(phase, lastingRun.maskVaryingIds(failedRun));
                 }
                 return true;

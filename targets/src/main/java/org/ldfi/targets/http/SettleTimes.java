@@ -186,7 +186,8 @@ final class SettleTimes {
             extensionsByRequest
                     .computeIfAbsent(BaselineRecorder.removeFaults(experiment), key -> new ArrayList<>())
                     .add(new Extension(experiment.faults(), time));
-            discoveries.publishDiscovery(new Discovery.SettleTime(Discovery.ExperimentKey.of(experiment), time.toMillis()));
+            discoveries.publishDiscovery(
+                    new Discovery.SettleTime(Discovery.ExperimentKey.of(experiment), time.toMillis()));
             failures.explainByLateWork(experiment);
         }
     }

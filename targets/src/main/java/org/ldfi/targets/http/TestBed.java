@@ -1,13 +1,13 @@
 package org.ldfi.targets.http;
 
-import java.util.UUID;
-import java.time.Duration;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
@@ -164,7 +164,8 @@ final class TestBed implements AutoCloseable {
      * unless the services hold an undeclared resource.
      */
     void reportSharedState() {
-        if (pool.allowsOnlyOneCopy() && (file.copyCount() == null || !pool.getOutsideResources().isEmpty())) {
+        if (pool.allowsOnlyOneCopy()
+                && (file.copyCount() == null || !pool.getOutsideResources().isEmpty())) {
             discoveries.requireOneMachine();
         }
     }

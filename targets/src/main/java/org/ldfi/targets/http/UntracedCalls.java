@@ -39,7 +39,12 @@ final class UntracedCalls {
     private final Duration window;
     private Duration startTime = Duration.ZERO;
 
-    UntracedCalls(Invalidations invalidations, FailureLog failures, DiscoveryChannel discoveries, Set<String> notices, Duration window) {
+    UntracedCalls(
+            Invalidations invalidations,
+            FailureLog failures,
+            DiscoveryChannel discoveries,
+            Set<String> notices,
+            Duration window) {
         this.invalidations = invalidations;
         this.failures = failures;
         this.discoveries = discoveries;

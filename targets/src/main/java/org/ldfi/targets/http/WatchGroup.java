@@ -1,6 +1,5 @@
 package org.ldfi.targets.http;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -127,7 +127,8 @@ final class WatchGroup {
     private void suspectRun(int index, WatchResult.Suspected suspected) {
         results.set(index, suspected);
         if (suspected.failure() != null) {
-            bed.failures.addFailure(watches.get(index).trial().experiment(), suspected.failure(), "other runs had shared its copy");
+            bed.failures.addFailure(
+                    watches.get(index).trial().experiment(), suspected.failure(), "other runs had shared its copy");
         }
     }
 
@@ -186,7 +187,10 @@ final class WatchGroup {
             if (failure != null && isAlone) {
                 failGroup(member.run().withFailure(failure), checkedTime);
             } else if (failure != null) {
-                suspectRun(member.index(), new WatchResult.Suspected(failuresByIndex.size(), failure, isIsolated || bed.file.keepsStatePerRun()));
+                suspectRun(
+                        member.index(),
+                        new WatchResult.Suspected(
+                                failuresByIndex.size(), failure, isIsolated || bed.file.keepsStatePerRun()));
             }
         }
         members.removeIf(member -> failuresByIndex.containsKey(member.index()));

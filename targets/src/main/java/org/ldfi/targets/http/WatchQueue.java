@@ -58,7 +58,8 @@ final class WatchQueue {
                 if (group.isEmpty()) {
                     group.addAll(takeGroup(entry, 1 + bed.pool.countAvailableCopies()));
                 }
-                return WatchRepeater.performWatches(bed, lease, group.stream().map(member -> member.watch).toList(), placement.isIsolated());
+                return WatchRepeater.performWatches(
+                        bed, lease, group.stream().map(member -> member.watch).toList(), placement.isIsolated());
             });
             return results.get(0);
         } finally {

@@ -19,7 +19,9 @@ final class WatchRepeater {
             return firstResults;
         }
         List<WatchResult> results = new ArrayList<>();
-        for (int count = 0; count < RepeatPolicy.MAJORITY_RUN_COUNT && results.stream().noneMatch(WatchRepeater::hasFailure); count++) {
+        for (int count = 0;
+                count < RepeatPolicy.MAJORITY_RUN_COUNT && results.stream().noneMatch(WatchRepeater::hasFailure);
+                count++) {
             results = new WatchGroup(bed, lease, watches).performWatches(true);
         }
         for (int index = 0; index < watches.size(); index++) {

@@ -1,0 +1,8 @@
+# A stopped worker forgot the failures that it had seen
+
+- **Found by** an independent model tester.
+- **How it showed.** `no-bug` after a restart of the worker on which a set had failed twice.
+- **Cause.** `FailureLog` existed only in the memory of that worker.
+- **Fix.** Failures and their explanations are [logged](../logged-discoveries.md) at once.
+- **Test.** `SharedDiscoveriesIT.aFailureThatAStoppedWorkerHasSeenPreventsAPass`.
+- **Cost.** A log entry for the first failure of each set.
