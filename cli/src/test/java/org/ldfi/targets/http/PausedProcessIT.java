@@ -25,6 +25,23 @@ class PausedProcessIT extends CampaignTestBase {
         assertThat(injectError("pause_in_request").err()).contains("Outcome: pass");
     }
 
+    /** The first process pauses itself for good while it starts its first copy, and so keeps the machine's lock. */
+    @Test
+    void aPausedProcessDoesNotBlockServicesThatMayRunSideBySide() throws Exception {
+        Path pauseFile = directory.resolve("paused");
+        String pause = "start: 'test -z \"$LDFI_PID\" || { kill -STOP $LDFI_PID; touch " + pauseFile + "; exit 1; }; ";
+        Path file = writeServices(formatVerdictService("front", "retry_budget").replace("start: '", pause)
+                + formatService("store", "leaf", 1) + "repeats: 1");
+        String inject = "ldfi inject --fault error:store.get.item@1 --services " + file;
+
+        CommandResult result = Shell.createInCheckout(directory)
+                .runCommand("sh -c 'export LDFI_PID=$$; exec " + inject
+                        + "' >/dev/null 2>&1 & trap \"kill -KILL $!\" EXIT; until test -e " + pauseFile
+                        + "; do sleep 0.1; done; " + inject);
+
+        assertThat(result.assertExitCode(ExitCode.OK).err()).contains("Outcome: pass");
+    }
+
     private CommandResult injectError(String role) throws Exception {
         Path file = writeServices(formatVerdictService("front", role) + formatService("store", "leaf", 1)
                 + formatService("backup", "leaf", 1) + "stateless: true\nrepeats: 1\ncopies: 1");

@@ -93,6 +93,28 @@ class SharedDiscoveriesIT extends CampaignTestBase {
         }
     }
 
+    /** Each start of the store adds a file with its process id. Before prepare or a run, no store of another worker may be alive. */
+    @Test
+    void noServiceOfAnotherWorkerRunsDuringATurn() throws IOException {
+        Path pidDirectory = Files.createDirectory(directory.resolve("pids"));
+        String check =
+                "'test $(for pid in $(ls %s); do kill -0 $pid 2>/dev/null && echo; done | wc -l) -le %d || touch %1$s.overlaps'\n";
+        String store = formatService("store", "leaf", 1);
+        String text = formatFile(
+                        "retry_budget",
+                        0,
+                        "repeats: 1\nprepare: " + check.formatted(pidDirectory, 0) + "reset: "
+                                + check.formatted(pidDirectory, 1))
+                .replace(store, store.replace("start: '", "start: 'touch " + pidDirectory + "/$$; "));
+        try (InProcessCluster cluster = startCluster(text, "a", "a")) {
+            CampaignStatus status = awaitEnd(cluster, submitCampaign(cluster, "a"));
+
+            assertThat(status.getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+            assertThat(pidDirectory).isDirectoryContaining("regex:.*/[0-9]+");
+            assertThat(directory.resolve("pids.overlaps")).doesNotExist();
+        }
+    }
+
     private static void assertFindings(CampaignStatus status, String... expectedFaults) {
         assertThat(status.getSummary().getVerdict())
                 .as(status.getNoticesList().toString())

@@ -337,6 +337,25 @@ final class CopyPool implements AutoCloseable {
         notifyAll();
     }
 
+    /** Stops the processes of the copies without a lease. The next lease starts them again. */
+    void stopIdleServices() throws IOException, InterruptedException {
+        for (SystemCopy copy : listCopies()) {
+            try (Lease lease = reserveIdleCopy(copy)) {
+                if (lease != null) {
+                    copy.stopServices();
+                }
+            }
+        }
+    }
+
+    private synchronized @Nullable Lease reserveIdleCopy(SystemCopy copy) {
+        if (isClosed || !usedSlotsByCopy.replace(copy, 0, file.concurrency())) {
+            return null;
+        }
+        exclusiveLeaseCount++;
+        return new Lease(this, copy, file.concurrency(), true);
+    }
+
     private void stopCopies() {
         refuseLeases();
         closeCopies(listCopies());

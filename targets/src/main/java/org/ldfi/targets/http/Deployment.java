@@ -31,7 +31,7 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
             return formatUrl(upstream);
         }
 
-        private String formatUrl(InetSocketAddress target) {
+        String formatUrl(InetSocketAddress target) {
             return (service.tls() == null ? "http://" : "https://") + NetUtil.toSocketAddressString(target);
         }
     }

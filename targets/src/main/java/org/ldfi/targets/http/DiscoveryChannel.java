@@ -56,6 +56,10 @@ final class DiscoveryChannel {
         }
     }
 
+    synchronized boolean isOnCluster() {
+        return campaign != null && !isPolled;
+    }
+
     synchronized void requireOneMachine() {
         if (campaign != null && !isPolled) {
             campaign.requireOneMachine();

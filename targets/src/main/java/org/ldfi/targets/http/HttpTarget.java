@@ -18,6 +18,7 @@ import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
+import org.ldfi.targets.http.ExclusiveAccess.Action;
 
 /**
  * Real services as a target. An answer is final: it is given after the window for its late work. Only a discovery about all runs, such
@@ -32,10 +33,6 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     private final ExperimentJudge judge;
 
     private volatile boolean skipsLateWork;
-
-    private interface Action<T> {
-        T perform() throws TargetException, IOException, InterruptedException;
-    }
 
     HttpTarget(TestBed bed) {
         this.bed = bed;
@@ -164,11 +161,17 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     }
 
     private <T> T performAction(Action<T> action) throws TargetException {
-        try {
+        Action<T> actionWithBuildId = () -> {
             if (bed.discoveries.buildId == null) {
                 bed.discoveries.buildId = Objects.requireNonNullElse(readBuildId(), "");
             }
             return action.perform();
+        };
+        try {
+            // One turn for the whole action saves a start for each of its leases.
+            return bed.exclusiveAccess.mustStopIdleServices()
+                    ? bed.exclusiveAccess.performAction(actionWithBuildId)
+                    : actionWithBuildId.perform();
         } catch (InputException e) {
             // Commands also fail because the system is being stopped.
             bed.pool.checkOpen();

@@ -25,8 +25,6 @@ public final class HttpTargetFactory implements TargetFactory {
     /** Experiments share a window for late work only if they are in progress together. Each takes a worker's threads. */
     private static final int WATCHED_EXPERIMENT_COUNT = 64;
 
-    /** The default faults of a service that gets one call. Each has a window of its own. */
-    private static final int SINGLE_FAULTS_PER_SERVICE = 6;
 
     private final ServicesFile file;
     private final TestBed bed;
@@ -112,16 +110,12 @@ public final class HttpTargetFactory implements TargetFactory {
         long faultedServiceCount = file.services().stream()
                 .filter(service -> service.proxyRules() != null && !file.isEntry(service))
                 .count();
-        boolean sharesWindows = file.expectation().command() == null || file.keepsStatePerRun();
+        boolean sharesWindows = file.isStateless() && (file.expectation().command() == null || file.keepsStatePerRun());
         return 1
                 + Math.ceil(
                         sharesWindows
                                 ? experimentCount / WATCHED_EXPERIMENT_COUNT
                                 : experimentCount * phaseCount / copyCount)
-                + (sharesWindows && !file.isStateless()
-                        ? Math.floor(Math.min(experimentCount, (double) SINGLE_FAULTS_PER_SERVICE * faultedServiceCount)
-                                / copyCount)
-                        : 0)
                 + 2 * Math.ceil((double) faultedServiceCount / copyCount);
     }
 

@@ -1,16 +1,25 @@
 package org.ldfi.targets.http;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +30,14 @@ final class MachineLock {
     /** A process loses its lock on a file when it closes any channel of that file, so its own pools take turns first. */
     private static final Map<Path, Semaphore> PERMITS_BY_FILE = new ConcurrentHashMap<>();
 
+    private static final long HEARTBEAT_INTERVAL_MS = 1000;
+    private static final ScheduledExecutorService HEARTBEAT_TIMER =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("lock-heartbeat", true));
+
     private final Path lockFile;
     private final Semaphore permit;
-    private @Nullable FileChannel channel;
+    private volatile @Nullable FileChannel channel;
+    private @Nullable Future<?> heartbeat;
     private int holderCount;
 
     /** Locks with different {@code name}s are independent. */
@@ -46,6 +60,10 @@ final class MachineLock {
                 channel = FileChannel.open(
                         lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
                 holderCount = channel.tryLock() == null ? 0 : 1;
+                heartbeat = holderCount == 0
+                        ? null
+                        : HEARTBEAT_TIMER.scheduleWithFixedDelay(
+                                this::writeHeartbeat, 0, HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS);
             } finally {
                 closeIfUnused();
             }
@@ -53,9 +71,33 @@ final class MachineLock {
         return holderCount > 0;
     }
 
-    synchronized void releaseLock() {
-        holderCount--;
-        closeIfUnused();
+    /** Setting the modification time would open and close the file, and so release the lock. */
+    private void writeHeartbeat() {
+        try {
+            Objects.requireNonNull(channel).write(ByteBuffer.allocate(1), 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns a time that advances while the holder's process runs. */
+    FileTime readHeartbeatTime() throws IOException {
+        return Files.getLastModifiedTime(lockFile);
+    }
+
+    void releaseLock() {
+        releaseLock(() -> {});
+    }
+
+    /** If the caller is the last holder, {@code cleanup} runs before anyone gets the lock. */
+    synchronized void releaseLock(Runnable cleanup) {
+        try {
+            if (--holderCount == 0) {
+                cleanup.run();
+            }
+        } finally {
+            closeIfUnused();
+        }
     }
 
     private void closeIfUnused() {
@@ -63,6 +105,9 @@ final class MachineLock {
             return;
         }
         try {
+            if (heartbeat != null) {
+                heartbeat.cancel(false);
+            }
             if (channel != null) {
                 channel.close();
             }

@@ -8,6 +8,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.ServicesFile.ProxyRules;
@@ -137,6 +140,12 @@ final class SystemCopy implements AutoCloseable {
         isHealthy = false;
     }
 
+    /** Stops the processes until the next restart. The proxies keep their ports. */
+    void stopServices() throws IOException, InterruptedException {
+        isHealthy = false;
+        processes.stopSystem();
+    }
+
     boolean isHealthy() {
         return isHealthy;
     }
@@ -181,6 +190,15 @@ final class SystemCopy implements AutoCloseable {
 
     void setPassedCheck(CheckRunner.@Nullable Check check) {
         passedCheck = check;
+    }
+
+    /** Returns the URL for a step of the client. If {@code faults} crash its instance, that refuses only the calls of services. */
+    String getStepUrl(String service, FaultSet faults) throws IOException {
+        Instance instance = deployment.getFirstInstance(service);
+        return faults.contains(new Fault(FaultKind.CRASH, instance.name()))
+                        || faults.contains(new Fault(FaultKind.OUTAGE, service))
+                ? instance.formatUrl(proxies.getClientAddress(instance.name()))
+                : instance.getUrl();
     }
 
     CopyTimes getTimes() {

@@ -32,8 +32,6 @@ final class TestBed implements AutoCloseable {
     private static final int MAX_DISTURBANCE_COUNT = 20;
     private static final int MAX_OVERSIZE_RUN_COUNT = 3;
 
-    private static final long LOCK_POLL_INTERVAL_MS = 20;
-
     final ServicesFile file;
     final ActiveClock clock = new ActiveClock();
     final CallNames names = new CallNames();
@@ -53,7 +51,7 @@ final class TestBed implements AutoCloseable {
 
     final CopyPool pool;
     final RunExecutor executor;
-    private final MachineLock machineLock;
+    final ExclusiveAccess exclusiveAccess;
 
     /** Whether a request without faults has failed after runs with faults. */
     volatile boolean hasBrokenRequest;
@@ -84,7 +82,7 @@ final class TestBed implements AutoCloseable {
     TestBed(ServicesFile file) {
         HttpClient client = StepClient.createHttpClient();
         this.file = file;
-        this.machineLock = new MachineLock(file, "run");
+        this.exclusiveAccess = new ExclusiveAccess(this, file);
         this.untraced = new UntracedCalls(
                 invalidations, failures, discoveries, notices, file.timing().lateWindow());
         this.settleTimes = new SettleTimes(file.timing(), clock, invalidations, failures, discoveries, notices);
@@ -172,33 +170,24 @@ final class TestBed implements AutoCloseable {
 
     /** Performs {@code work}, and again with an exclusive lease for as long as it is disturbed. */
     <T> T withLease(LeaseKind kind, LeasedWork<T> work) throws TargetException, IOException, InterruptedException {
+        if (Objects.requireNonNullElse(file.copyCount(), pool.countUsableCopies()) > 1) {
+            return repeatWork(kind, work);
+        }
+        reportSharedState();
+        return exclusiveAccess.performAction(() -> repeatWork(kind, work));
+    }
+
+    private <T> T repeatWork(LeaseKind kind, LeasedWork<T> work)
+            throws TargetException, IOException, InterruptedException {
         for (int count = 0; count < MAX_DISTURBANCE_COUNT; count++) {
             try (Lease lease = pool.acquireLease(kind == LeaseKind.SHARED && count > 0 ? LeaseKind.EXCLUSIVE : kind)) {
-                return performWork(work, lease);
+                return work.perform(lease);
             } catch (DisturbedRunException e) {
                 pool.checkOpen();
             }
         }
         throw TargetException.ofInfrastructure(file.sourceName()
                 + ": every run had new calls without the request's trace context; pass it on, or add 'ignore' globs");
-    }
-
-    /** If copies may share state, those of other processes on this machine are idle meanwhile. */
-    private <T> T performWork(LeasedWork<T> work, Lease lease)
-            throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        if (Objects.requireNonNullElse(file.copyCount(), pool.countUsableCopies()) > 1) {
-            return work.perform(lease);
-        }
-        reportSharedState();
-        while (!machineLock.tryLock()) {
-            Thread.sleep(LOCK_POLL_INTERVAL_MS);
-            pool.checkOpen();
-        }
-        try {
-            return work.perform(lease);
-        } finally {
-            machineLock.releaseLock();
-        }
     }
 
     /** Performs one run of the request of {@code trial} under {@code faults}. */

@@ -6,6 +6,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ public final class ProxyServer implements AutoCloseable {
     private final StallMonitor stallMonitor;
     private final RunRegistry registry;
     private final Map<String, InstanceProxy> proxiesByInstance = new ConcurrentHashMap<>();
+    private final Map<String, InstanceProxy> clientProxiesByInstance = new HashMap<>();
 
     /**
      * One instance, such as {@code billing.0}, and the address on which it really listens.
@@ -51,6 +53,21 @@ public final class ProxyServer implements AutoCloseable {
         return proxy.getAddress();
     }
 
+    /** Returns the address of a second proxy of {@code instance}, which no crash closes, for the client's own requests. */
+    public synchronized InetSocketAddress getClientAddress(String instance) throws IOException {
+        InstanceProxy clientProxy = clientProxiesByInstance.get(instance);
+        if (clientProxy == null) {
+            InstanceProxy proxy = getProxy(instance);
+            clientProxy = new InstanceProxy(
+                    proxy.route,
+                    registry,
+                    eventLoops.next(),
+                    new InetSocketAddress(proxy.getAddress().getAddress(), 0));
+            clientProxiesByInstance.put(instance, clientProxy);
+        }
+        return clientProxy.getAddress();
+    }
+
     /**
      * Says whether the process of {@code instance} listens. While it does not, its old connections are closed and new
      * ones wait. A refusal would put clients that connect eagerly, as gRPC's do, into a backoff that outlasts the start.
@@ -79,6 +96,8 @@ public final class ProxyServer implements AutoCloseable {
         registry.getInstances().removeAll(proxiesByInstance.values());
         proxiesByInstance.values().forEach(InstanceProxy::close);
         proxiesByInstance.clear();
+        clientProxiesByInstance.values().forEach(InstanceProxy::close);
+        clientProxiesByInstance.clear();
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }
