@@ -138,12 +138,17 @@ final class TestBed implements AutoCloseable {
     private void followInvalidations() {
         names.clearMaskedName();
         String name = names.pollChangedName();
-        boolean isNameInvalid = name != null && (hasAnswered || names.hasAmbiguousFault());
-        if (name != null && isNameInvalid) {
-            discoveries.publishDiscovery(new Discovery.Invalidation(UUID.randomUUID(), describeChangedName(name)));
+        String reason = invalidations.pollReason();
+        boolean hasEarlierAnswers = hasAnswered || names.hasAmbiguousFault();
+        if (name != null && hasEarlierAnswers) {
+            reason = describeChangedName(name);
+            discoveries.publishDiscovery(new Discovery.Invalidation(UUID.randomUUID(), reason));
         }
-        if (invalidations.pollReason() != null || isNameInvalid) {
+        if (reason != null && discoveries.isOnCluster()) {
             clearAnswers();
+        } else if (reason != null && hasEarlierAnswers) {
+            // Without a campaign, nothing starts again.
+            notices.add(RunNotes.GAP_PREFIX + "earlier results are invalid, because " + reason);
         }
     }
 
