@@ -159,17 +159,9 @@ public final class InjectionPoints {
 
     /** Returns whether a fault of {@code kind} in {@code instance} fails the client's own request, which no service can prevent. */
     private static boolean cutsClient(List<String> entryInstances, String instance, FaultKind kind) {
-        return switch (kind) {
-            case CRASH, HANG -> entryInstances.contains(instance);
-            case OUTAGE ->
-                entryInstances.stream()
-                        .map(SpanNames::getServiceName)
-                        .anyMatch(SpanNames.getServiceName(instance)::equals);
-            case CRASH_DURING, CRASH_MID_RESPONSE ->
-                !entryInstances.isEmpty()
-                        && entryInstances.get(entryInstances.size() - 1).equals(instance);
-            default -> false;
-        };
+        return kind.isMidRunCrash()
+                && !entryInstances.isEmpty()
+                && entryInstances.get(entryInstances.size() - 1).equals(instance);
     }
 
     /**

@@ -257,7 +257,7 @@ final class RunExecutor {
         boolean hasClientStall = false;
         boolean hasFaults = experiment.faults().size() > 0 || mode == RunMode.RECOVERING;
         for (RequestTemplate step : file.steps()) {
-            String url = copy.getDeployment().getFirstInstance(step.service()).getUrl();
+            String url = copy.getStepUrl(step.service(), experiment.faults());
             Response response = stepClient.sendStep(step, url, run.beginStep());
             responses.add(response);
             // The entry service may close a connection whose request comes late.
