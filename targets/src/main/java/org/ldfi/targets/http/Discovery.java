@@ -50,6 +50,9 @@ sealed interface Discovery {
     /** See {@link UntracedCalls}. */
     record BackgroundCall(String callName) implements Discovery {}
 
+    /** See {@link CallNames}. */
+    record NamingRule(List<String> rule) implements Discovery {}
+
     /** Some call comes only after many requests. */
     record RareCall() implements Discovery {}
 
