@@ -35,22 +35,6 @@ class ClusterKnownIssuesIT {
         cluster = new TestCluster(directory.resolve("cluster"));
     }
 
-    /** The backup stays unused if the other coordinators become active before they reach the restored one. */
-    @Test
-    @ExpectedFailure(isIntermittent = true)
-    void restoreBehindAPartitionDiscardsNothingThatIsAcknowledgedLater() throws IOException {
-        cluster.runClusterCommand("init", "--standbys", 0).assertExitCode(ExitCode.OK);
-        cluster.runClusterCommand("restore", RestoreGuardsIT.OLD_BACKUP).assertExitCode(ExitCode.OK);
-        // As behind a partition, the restored disk meets no coordinator until all have stopped.
-        Path dataDirectory = cluster.getDirectory().getDataDirectory(NAME);
-        Path restoredDirectory = Files.move(dataDirectory, directory.resolve("restored"));
-        List<String> expectedKeys = callWithCoordinators(() -> Submissions.submitAll(cluster, "later", 1));
-        cluster.wipeDisk(NAME);
-        Files.move(restoredDirectory, dataDirectory);
-
-        assertThat(callWithCoordinators(() -> Submissions.listKeys(cluster))).containsAll(expectedKeys);
-    }
-
     @Test
     @ExpectedFailure
     void upgradeOfAKilledCoordinatorKeepsTheFailingSetsOfAVerdict() throws IOException {

@@ -1,5 +1,7 @@
 package org.ldfi.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -66,6 +68,41 @@ class RestoreGuardsIT {
         try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
             names.forEach(nodes::startNode);
             assertThat(Submissions.listKeys(cluster)).isEqualTo(keys);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheOperatorDiscardsWhatWasAcknowledgedAfterARestore(boolean isLossAccepted) throws IOException {
+        TestCluster cluster = createCluster("--standbys", 0);
+        Path dataDirectory = cluster.getDirectory().getDataDirectory(NAME);
+        cluster.runClusterCommand("restore", OLD_BACKUP).assertExitCode(0);
+        // As behind a partition, the restored disk meets no coordinator until all have stopped.
+        Path restored = Files.move(dataDirectory, directory.resolve("restored"));
+        List<String> names = cluster.getDirectory().readConfig().listCoordinatorNames();
+        List<String> laterKeys;
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            names.forEach(nodes::startNode);
+            cluster.awaitReport(ClusterReport::areCoordinatorsActive);
+            laterKeys = Submissions.submitAll(cluster, "later", 1);
+        }
+        cluster.wipeDisk(NAME);
+        Files.move(restored, dataDirectory);
+
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            names.forEach(nodes::startNode);
+            cluster.awaitReport(report -> report.blockers().stream()
+                    .anyMatch(problem -> problem.reason().contains("may have acknowledged entries")));
+            if (isLossAccepted) {
+                assertThat(cluster.runClusterCommand("recover", "--accept-data-loss").assertExitCode(0).out())
+                        .contains("the backup that was restored on " + NAME);
+                assertThat(Submissions.listKeys(cluster)).isNotEmpty().doesNotContainAnyElementsOf(laterKeys);
+            } else {
+                nodes.stopNode(NAME);
+                cluster.wipeDisk(NAME);
+                nodes.startNode(NAME);
+                assertThat(Submissions.listKeys(cluster)).isEqualTo(laterKeys);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package org.ldfi.cli.cluster;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -38,17 +39,18 @@ final class RestoreCommand extends DirectoryCommand {
         String coordinatorName = selectCoordinator(Backups.readLocalVoters(directory));
         DataDirectoryRecord record = new DataDirectoryRecord(directory, coordinatorName);
         Path destination = dataDirectory == null ? record.findDataDirectory() : dataDirectory;
-        Backups.restoreBackup(directory, file, coordinatorName, destination);
+        List<String> unreadNames = Backups.restoreBackup(directory, file, coordinatorName, destination);
         record.recordDataDirectory(destination);
         getOut().printf(
-                        "Restored into %s. Start %s with that data directory, and the other coordinators, which copy it.%n"
-                                + "What was acknowledged after the backup is no longer served; each coordinator keeps its"
+                        "Wrote the backup to %s. Start %s with that data directory, and the other coordinators.%n"
+                                + "Once they have copied it, what was acknowledged after the backup is no longer served; each keeps its"
                                 + " previous log as superseded-TIME/.%n",
                         destination, coordinatorName);
-        if (!directory.readConfig().standbys().isEmpty()) {
+        if (!unreadNames.isEmpty()) {
             getOut().printf(
-                            "If 'ldfi cluster status' then lists %s as unused-backup, a standby had replaced it; restore the backup on a voter.%n",
-                            coordinatorName);
+                            "This machine has no log of %s. If one is ahead of the logs here, the backup is not applied: 'ldfi cluster"
+                                    + " status' then asks for 'ldfi cluster recover' or, if a standby has replaced %s, lists it as unused-backup.%n",
+                            String.join(", ", unreadNames), coordinatorName);
         }
         return ExitCode.OK;
     }

@@ -1,5 +1,8 @@
 package org.ldfi.cluster.launch;
 
+import org.ldfi.cluster.store.LogPositions;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -69,9 +72,11 @@ public final class Backups {
 
     /**
      * Puts the backup {@code file} into the data directory of the coordinator {@code name}. Once every voter runs, that
-     * coordinator starts an epoch from it, which the others copy.
+     * coordinator starts an epoch from it, which the others copy, unless one has entries that no log of this machine has.
+     *
+     * @return the other voters, as far as this machine knows them, that have no log on it
      */
-    public static void restoreBackup(ClusterDirectory directory, Path file, String name, Path dataDirectory)
+    public static List<String> restoreBackup(ClusterDirectory directory, Path file, String name, Path dataDirectory)
             throws IOException {
         checkStopped(directory);
         ClusterConfig config = directory.readConfig();
@@ -83,7 +88,12 @@ public final class Backups {
                 throw new InputException(name + " does not vote; restore the backup with --name on one of "
                         + String.join(", ", voters.listNames()));
             }
-            store.replaceLog(parts.iterator(), last -> createEpoch(previous.epoch(), last, file), voters.set(), true);
+            Map<String, LogStore.Content> logsByName = inspectOtherLogs(directory, dataDirectory);
+            List<LogStore.Content> replacedLogs = Stream.concat(Stream.of(previous), logsByName.values().stream()).toList();
+            store.replaceLog(parts.iterator(), last -> createEpoch(replacedLogs, last, file), voters.set(), true);
+            return voters.listNames().stream()
+                    .filter(voter -> !voter.equals(name) && !logsByName.containsKey(voter))
+                    .toList();
         } catch (DamagedLogException | UncheckedIOException | InvalidProtocolBufferException e) {
             throw new InputException(file + ": the backup is damaged: " + e.getMessage(), e);
         }
@@ -100,6 +110,22 @@ public final class Backups {
                     .orElse(voters);
         }
         return voters;
+    }
+
+    /** Returns the logs of this machine outside {@code excludedDirectory}, by the names of their coordinators. */
+    private static Map<String, LogStore.Content> inspectOtherLogs(ClusterDirectory directory, Path excludedDirectory)
+            throws IOException {
+        ClusterConfig config = directory.readConfig();
+        Map<String, LogStore.Content> logsByName = new LinkedHashMap<>();
+        for (String name : config.listCoordinatorNames()) {
+            Path dataDirectory = new DataDirectoryRecord(directory, name).findDataDirectory();
+            if (LogStore.findHeader(dataDirectory, config).isPresent() && !Files.isSameFile(dataDirectory, excludedDirectory)) {
+                try (LogStore store = new LogStore(dataDirectory, config)) {
+                    logsByName.put(name, inspectLog(store));
+                }
+            }
+        }
+        return logsByName;
     }
 
     private static void checkStopped(ClusterDirectory directory) throws IOException {
@@ -128,12 +154,15 @@ public final class Backups {
         }
     }
 
-    /** Returns the pending epoch of the backup {@code file}, which ends at {@code last}, on a disk of {@code previous}. */
-    public static Epoch createEpoch(Epoch previous, LogPosition last, Path file) {
+    /** Returns the pending epoch of the backup {@code file}, which ends at {@code last}, in place of {@code replacedLogs}. */
+    public static Epoch createEpoch(List<LogStore.Content> replacedLogs, LogPosition last, Path file) {
         if (last.getTerm() <= 0 || last.getIndex() < 0) {
             throw new InputException(file + ": the backup is damaged: it holds no snapshot");
         }
-        return Epochs.createSuccessor(List.of(previous))
+        return Epochs.createSuccessor(replacedLogs.stream().map(LogStore.Content::epoch).toList())
+                .setReplacedEntry(replacedLogs.stream()
+                        .map(log -> log.epoch().getPending() ? log.epoch().getReplacedEntry() : log.lastEntry())
+                        .reduce(LogPositions.EMPTY, LogPositions::selectLater))
                 .setStart(last)
                 .setPending(true)
                 .setSearchVersion(SearchVersion.CURRENT)

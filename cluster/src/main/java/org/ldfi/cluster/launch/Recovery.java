@@ -107,6 +107,11 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
                             + " continue from a backup, use 'ldfi cluster restore' instead.")
                     .formatted();
         }
+        if (source.getEpoch().getPending()) {
+            return ("Recovery continues from the backup that was restored on %s, which ends at %s.%nWhat is lost: results,"
+                            + " submissions and verdicts that were acknowledged after that backup, also after the restore.")
+                    .formatted(source.getName(), LogPositions.describePosition(source.getLastEntry()));
+        }
         List<String> holderNames = members.stream()
                 .filter(node -> node.getEpoch().equals(source.getEpoch()))
                 .map(NodeState::getName)
@@ -127,9 +132,7 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
     public RecoverRequest createRequest() {
         return RecoverRequest.newBuilder()
                 .setEpoch(Epochs.createSuccessor(
-                                members.stream().map(NodeState::getEpoch).toList())
-                        .addAllAbsentNames(
-                                RejoinRule.listMissingNames(voters.config().listCoordinatorNames(), members)))
+                                members.stream().map(NodeState::getEpoch).toList()))
                 .setSource(source.getName())
                 .addAllMembers(members)
                 .build();

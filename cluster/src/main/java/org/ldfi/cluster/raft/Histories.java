@@ -42,6 +42,13 @@ public final class Histories {
                 && peers.stream().anyMatch(peer -> peer.getPhase() == Phase.PHASE_ACTIVE);
     }
 
+    /** Returns whether the log of {@code node} has no entry beyond those that the restore of {@code pending} read. */
+    static boolean isLogReplacedBy(NodeState node, Epoch pending) {
+        return Epochs.isEmpty(node.getEpoch())
+                || (Epochs.isSuccessor(pending, node.getEpoch())
+                        && LogPositions.ORDER.compare(node.getLastEntry(), pending.getReplacedEntry()) <= 0);
+    }
+
     /** Returns the node with a restored backup, or else the one with the most advanced log, if any has a log. */
     public static Optional<NodeState> selectRecoverySource(List<NodeState> nodes, int majority) {
         List<NodeState> holders = discardDivergedLogs(nodes, majority).stream()

@@ -192,7 +192,7 @@ public final class RejoinRule {
                 .orElseGet(() -> waitFor(recovery.getSource() + " has not started the recovery yet", "wait"));
     }
 
-    /** Every voter has answered, so the new epoch supersedes whatever any of them holds. */
+    /** Every voter has answered. Only the operator may discard entries that can be later than the restore. */
     private Decision decideRestore() {
         NodeState source = pendingRestores.get(0);
         if (!names.contains(source.getName())) {
@@ -207,23 +207,20 @@ public final class RejoinRule {
                             + pendingRestores.stream().map(NodeState::getName).collect(Collectors.joining(", ")),
                     "stop the coordinators with the unwanted backup, and delete their data directories");
         }
-        if (answers.stream()
-                .map(NodeState::getEpoch)
-                .anyMatch(epoch -> pendingRestores.stream().allMatch(node -> isPossiblyLater(epoch, node)))) {
+        String advancedNames = answers.stream()
+                .filter(node -> pendingRestores.stream().noneMatch(restored -> Histories.isLogReplacedBy(node, restored.getEpoch())))
+                .map(NodeState::getName)
+                .sorted()
+                .collect(Collectors.joining(", "));
+        if (!advancedNames.isEmpty()) {
             return waitFor(
-                    "the backup on " + source.getName() + " may have been restored before the last recovery",
+                    advancedNames + " may have acknowledged entries after the backup was restored on " + source.getName(),
                     "to apply the backup, run 'ldfi cluster recover'; to keep the cluster's log, stop "
                             + source.getName() + " and delete its data directory");
         }
         return self.getName().equals(source.getName())
                 ? startEpoch()
                 : waitFor(source.getName() + " has not applied the restored backup yet", "wait");
-    }
-
-    /** Returns whether a recovery may have started {@code epoch} while {@code restored} had its backup already. */
-    private static boolean isPossiblyLater(Epoch epoch, NodeState restored) {
-        return epoch.getAbsentNamesList().contains(restored.getName())
-                && !Epochs.isSuccessor(restored.getEpoch(), epoch);
     }
 
     private StartEpoch startEpoch() {

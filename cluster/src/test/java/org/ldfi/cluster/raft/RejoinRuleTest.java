@@ -1,5 +1,6 @@
 package org.ldfi.cluster.raft;
 
+import org.ldfi.cluster.proto.LogPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -176,8 +177,8 @@ class RejoinRuleTest {
     }
 
     @Test
-    void aRestoredBackupSupersedesEveryDiskWhateverItsEpochNumberAndOnlyOnce() {
-        NodeState restored = createRestored(0, 10);
+    void aRestoredBackupSupersedesTheLogsThatTheRestoreReadAndOnlyOnce() {
+        NodeState restored = createRestoredOver(LogPositions.of(4, 40));
         NodeState first = createRestarted(1, 4, 40);
         NodeState second = createRestarted(2, 4, 40);
 
@@ -191,6 +192,14 @@ class RejoinRuleTest {
         assertThat(decideRejoin(restored, leader, moveToEpoch(second, epoch))).isEqualTo(new Copy(leader, 4));
         assertThat(decideRejoin(moveToEpoch(first, epoch), restored, moveToEpoch(second, epoch)))
                 .isEqualTo(new Keep(4));
+    }
+
+    @Test
+    void aRestoredBackupWaitsForTheOperatorIfALogIsAheadOfTheRestore() {
+        for (NodeState restored : List.of(createRestoredOver(LogPositions.of(4, 40)), createRestored(0, 10))) {
+            assertThat(getReason(decideRejoin(restored, createRestarted(1, 4, 40), createRestarted(2, 4, 41))))
+                    .contains("node-2 may have acknowledged entries");
+        }
     }
 
     @Test
@@ -245,6 +254,12 @@ class RejoinRuleTest {
         return moveToEpoch(
                 createRestarted(index, 2, lastIndex),
                 Epochs.createSuccessor(List.of()).setPending(true).build());
+    }
+
+    private static NodeState createRestoredOver(LogPosition replacedEntry) {
+        return moveToEpoch(
+                createRestarted(0, 2, 10),
+                Epochs.createSuccessor(List.of(EPOCH)).setPending(true).setReplacedEntry(replacedEntry).build());
     }
 
     private static NodeState moveToEpoch(NodeState node, Epoch epoch) {

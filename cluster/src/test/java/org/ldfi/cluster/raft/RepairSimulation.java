@@ -44,6 +44,7 @@ final class RepairSimulation {
     final String membership;
     final Set<Probe> probes = EnumSet.noneOf(Probe.class);
     long nanoTime;
+    boolean hasPartitionedRestores;
 
     private final int seed;
     private final SplittableRandom random;
@@ -66,6 +67,7 @@ final class RepairSimulation {
         RECOVERY_REFUSED,
         RECOVERY_KILLED,
         RESTORE,
+        PARTITIONED_RESTORE,
         OLD_DISK
     }
 
@@ -176,13 +178,14 @@ final class RepairSimulation {
     }
 
     private void injectFault(SimulatedCoordinator node) {
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(hasPartitionedRestores ? 13 : 12)) {
             case 0, 1 -> node.killProcess();
             case 2, 3 -> node.isPaused = true;
             case 4, 5 -> removeDisk(node);
             case 6 -> insertOldDisk(node);
             case 7 -> writeBackup();
             case 8 -> stopAllAndRestore(node);
+            case 12 -> restoreBackup(node, Probe.PARTITIONED_RESTORE);
             default -> startRecoverCommand();
         }
     }
@@ -247,11 +250,19 @@ final class RepairSimulation {
             return;
         }
         nodes.forEach(SimulatedCoordinator::killProcess);
-        if (random.nextBoolean() && !backup.isEmpty() && node.getVoters().contains(node.name)) {
-            probes.add(Probe.RESTORE);
+        if (random.nextBoolean()) {
+            restoreBackup(node, Probe.RESTORE);
+        }
+    }
+
+    /** The command takes coordinators that it cannot reach for stopped, so the others may continue. */
+    private void restoreBackup(SimulatedCoordinator node, Probe probe) {
+        node.killProcess();
+        if (!backup.isEmpty() && node.getVoters().contains(node.name)) {
+            probes.add(probe);
             var last = node.disk.withLog(0, backup).getLastEntry();
             node.disk = new Disk(
-                    Backups.createEpoch(node.disk.epoch(), last, Path.of("backup")),
+                    Backups.createEpoch(List.of(node.inspectLog()), last, Path.of("backup")),
                     node.disk.voters(),
                     Math.max(node.disk.term(), last.getTerm()),
                     backup);

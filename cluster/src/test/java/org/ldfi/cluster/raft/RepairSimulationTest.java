@@ -32,4 +32,18 @@ class RepairSimulationTest {
         assertThat(probes.contains(Probe.REPLACEMENT)).isEqualTo(standbyCount > 0);
         assertThat(probes.contains(Probe.ALL_FIRST_VOTERS_REPLACED)).isEqualTo(standbyCount >= voterCount);
     }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "3, 1", "5, 2"})
+    void restoreBehindAPartitionDiscardsNoLaterEntry(int voterCount, int standbyCount) {
+        Set<Probe> probes = EnumSet.noneOf(Probe.class);
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            RepairSimulation simulation = new RepairSimulation(seed, voterCount, standbyCount);
+            simulation.hasPartitionedRestores = true;
+            simulation.run();
+            probes.addAll(simulation.probes);
+        }
+
+        assertThat(probes).contains(Probe.PARTITIONED_RESTORE);
+    }
 }
