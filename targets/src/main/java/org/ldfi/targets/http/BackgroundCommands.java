@@ -5,10 +5,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.ldfi.model.Experiment;
 import org.ldfi.targets.http.proxy.CallRecord;
 import org.ldfi.targets.http.proxy.IdleCommand;
 import org.ldfi.targets.http.proxy.LateCall;
@@ -24,15 +27,35 @@ final class BackgroundCommands {
 
     /** Longer than the usual periods of health checks, 5 s and 10 s. */
     private static final Duration MIN_WATCH_TIME = Duration.ofSeconds(11);
+    /** A poll with a random id must come three times, so a watch lasts up to this many periods while unknown commands arrive. */
+    private static final int MAX_PERIOD_COUNT = 4;
 
     private final CallNames names;
     private final Set<String> endlessNames = ConcurrentHashMap.newKeySet();
+    private final Map<Experiment, Map<String, Integer>> causedCountsByRequest = new ConcurrentHashMap<>();
     private final AtomicBoolean hasWatched = new AtomicBoolean();
     /** Whether a watch has lasted its whole time, and so has shown all that another would. */
     private volatile boolean hasCompleteWatch;
 
     BackgroundCommands(CallNames names) {
         this.names = names;
+    }
+
+    /** Returns how many of the pings, session settings and polls with each text the request of {@code experiment} causes. */
+    Map<String, Integer> getCausedCounts(Experiment experiment) {
+        return causedCountsByRequest.getOrDefault(BaselineRecorder.removeFaults(experiment), Map.of());
+    }
+
+    /** Returns whether {@code messages} adds attempts to the runs of {@code request}. Answers rely on the first count of each text, so it stays. */
+    synchronized boolean addCausedCounts(Experiment request, CausedMessages messages) {
+        Map<String, Integer> counts = new HashMap<>(messages.countCausedMessages());
+        counts.keySet().removeAll(getCausedCounts(request).keySet());
+        boolean hasNewAttempt = counts.values().stream().anyMatch(count -> count > 0);
+        if (!counts.isEmpty()) {
+            counts.putAll(getCausedCounts(request));
+            causedCountsByRequest.put(request, Map.copyOf(counts));
+        }
+        return hasNewAttempt;
     }
 
     /** Finds the frequent polls of {@code copy}, which has served no request, unless an earlier call has. */
@@ -87,11 +110,16 @@ final class BackgroundCommands {
         copy.getRegistry().pollIdleCommands();
         List<IdleCommand> commands = new ArrayList<>();
         Set<String> learnedNames = Set.of();
-        for (long elapsedMs = 0;
-                elapsedMs < (commands.isEmpty() ? 1 : 2) * maxPeriod.toMillis() && !learnedNames.contains(callName);
-                elapsedMs += INTERVAL.toMillis()) {
+        List<IdleCommand> latestCommands = List.of();
+        for (long elapsedMs = 0; !learnedNames.contains(callName); elapsedMs += INTERVAL.toMillis()) {
+            if (elapsedMs >= (commands.isEmpty() ? 1 : 2) * maxPeriod.toMillis()
+                    && (elapsedMs >= MAX_PERIOD_COUNT * maxPeriod.toMillis()
+                            || names.traffic.areBackground(latestCommands))) {
+                break;
+            }
             Thread.sleep(INTERVAL.toMillis());
-            commands.addAll(copy.getRegistry().pollIdleCommands());
+            latestCommands = copy.getRegistry().pollIdleCommands();
+            commands.addAll(latestCommands);
             // Within one interval, a time in seconds may look constant.
             learnedNames = elapsedMs == 0 ? Set.of() : names.traffic.learnBackground(commands);
             learnedNames.forEach(names::markBackground);

@@ -121,9 +121,13 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 bed.backgroundCommands.watchFirstCopy(copy);
             }
             bed.warmUp(trial, lease);
-            List<Observation> runs = recordRuns(lease);
+            CausedMessages messages = new CausedMessages();
+            List<Observation> runs = recordRuns(lease, messages);
             Observation last = runs.get(runs.size() - 1);
             Failure failure = last.failure();
+            if (failure == null && bed.backgroundCommands.addCausedCounts(experiment, messages)) {
+                return recordBaseline(lease);
+            }
             if (failure != null) {
                 if (runs.size() > 1
                         && bed.file.hasUnkeyedCheck()
@@ -177,7 +181,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
     }
 
     /** Returns the runs up to the first that fails. */
-    private List<Observation> recordRuns(Lease lease)
+    private List<Observation> recordRuns(Lease lease, CausedMessages messages)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         List<Observation> runs = new ArrayList<>();
         Set<String> strayPaths = new HashSet<>();
@@ -186,7 +190,8 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                         < (bed.hasRareCall && !bed.backgroundCommands.hasEndlessMessages()
                                 ? RARE_CALL_RUN_COUNT
                                 : countRequiredRuns(runs, isUniform))
-                || mayHideRace(runs)) {
+                || mayHideRace(runs)
+                || messages.needsRun()) {
             Observation run = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
             if (run.failure() != null && runs.size() >= countRequiredRuns(runs, isUniform)) {
                 bed.failures.addFailure(experiment, run.failure(), "only after " + runs.size() + " earlier requests");
@@ -207,6 +212,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 break;
             }
             if (runs.size() > 1) {
+                messages.addRun(lease.copy().getRegistry().getLatestExemptMessages());
                 bed.names.learnMasks(runs.get(runs.size() - 2), run);
                 bed.names.separateRacingCalls(run.entry(), run.hasStall());
                 trial.checkCurrent();

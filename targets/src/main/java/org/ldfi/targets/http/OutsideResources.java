@@ -12,13 +12,12 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.ldfi.targets.external.Descriptors;
 
 /** Finds, in Linux's {@code /proc}, the databases and files that processes hold open outside their copy of the system. */
 final class OutsideResources {
     private static final Pattern STATELESS_FILE = Pattern.compile("/(proc|sys)/.*|.*/hsperfdata_.*|.*\\.log");
-    private static final String CLOSED_SOCKET = "socket:[0]";
+    static final String CLOSED_SOCKET = "socket:[0]";
     private static final Pattern FIELD_SEPARATOR = Pattern.compile(" +");
     private static final String LISTENING_STATE = "0A";
 
@@ -26,7 +25,7 @@ final class OutsideResources {
     private final SortedSet<String> resources = new TreeSet<>();
 
     /** A row of {@code /proc/net/tcp}. */
-    private record TcpSocket(String name, int localPort, int remotePort, boolean isListening) {
+    record TcpSocket(String name, int localPort, int remotePort, boolean isListening) {
         static TcpSocket parse(String row) {
             String[] fields = FIELD_SEPARATOR.split(row.strip(), 11);
             return new TcpSocket(
@@ -70,12 +69,8 @@ final class OutsideResources {
         }
     }
 
-    /**
-     * Returns whether {@code processes} hold the connection from {@code callerPort} to {@code proxyPort}. Returns null if that is
-     * unknown, because it has closed, or because they do not listen on {@code serverPort} themselves, as with a container.
-     */
-    static @Nullable Boolean isConnectionOwner(
-            List<ProcessHandle> processes, int serverPort, int callerPort, int proxyPort) {
+    /** Returns what the descriptors of {@code processes} refer to, such as the names of sockets. */
+    static Set<String> listDescriptorTargets(List<ProcessHandle> processes) {
         Set<String> names = new HashSet<>();
         for (Path descriptor : Descriptors.listDescriptors(processes)) {
             try {
@@ -84,26 +79,10 @@ final class OutsideResources {
                 // The descriptor has been closed meanwhile.
             }
         }
-        List<TcpSocket> sockets;
-        try {
-            sockets = listSockets();
-        } catch (IOException e) {
-            return null;
-        }
-        boolean isServer = sockets.stream()
-                .anyMatch(socket ->
-                        socket.isListening() && socket.localPort() == serverPort && names.contains(socket.name()));
-        return sockets.stream()
-                .filter(socket -> socket.localPort() == callerPort
-                        && socket.remotePort() == proxyPort
-                        && !socket.name().equals(CLOSED_SOCKET))
-                .map(socket -> names.contains(socket.name()))
-                .filter(isOwner -> isOwner || isServer)
-                .findFirst()
-                .orElse(null);
+        return names;
     }
 
-    private static List<TcpSocket> listSockets() throws IOException {
+    static List<TcpSocket> listSockets() throws IOException {
         List<TcpSocket> sockets = new ArrayList<>();
         for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
             if (Files.isReadable(table)) {

@@ -128,7 +128,8 @@ final class RunExecutor {
             try {
                 copy.getProcesses().runCommand("reset", file.commands().reset());
                 settleTimes.pollStaleCall(registry);
-                run = registry.beginRun(new RunPlan(faults, lease.isExclusive()));
+                run = registry.beginRun(
+                        new RunPlan(faults, lease.isExclusive(), backgroundCommands.getCausedCounts(experiment)));
                 transcript = sendSteps(copy, experiment, run, mode, trial.bed().clock);
                 if (mode == RunMode.HELD && transcript.failure() == null) {
                     holdFaults(trial, copy, run, transcript.record());

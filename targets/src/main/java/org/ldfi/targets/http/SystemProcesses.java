@@ -49,12 +49,17 @@ final class SystemProcesses implements AutoCloseable {
     /** The instances that have listened since their start. */
     private final Map<String, Instance> serversByLabel = new ConcurrentHashMap<>();
 
+    private final CallerProcesses callers;
+
     private boolean needsStop;
     private volatile boolean isClosed;
 
     SystemProcesses(ServicesFile file, Deployment deployment, HttpClient client) throws IOException {
         this.file = file;
         this.deployment = deployment;
+        this.callers = new CallerProcesses(deployment.instances().stream()
+                .collect(Collectors.toMap(
+                        Instance::name, instance -> instance.upstream().getPort())));
         this.readiness = new ReadinessCheck(client, file.timing().startTimeout());
     }
 
@@ -277,12 +282,8 @@ final class SystemProcesses implements AutoCloseable {
 
     /** Implements {@code CallerLookup} for the instances that have a {@code start} command of their own. */
     @Nullable
-    Boolean isCaller(String instance, int serverPort, int callerPort, int proxyPort) {
-        LoggedProcess process = processesByLabel.get(instance);
-        return process == null
-                ? null
-                : OutsideResources.isConnectionOwner(
-                        process.streamHandles().toList(), serverPort, callerPort, proxyPort);
+    Boolean isCaller(String instance, int callerPort, int proxyPort) {
+        return callers.isCaller(instance, callerPort, proxyPort, processesByLabel);
     }
 
     /** Describes the servers and files outside this copy that its processes hold open. */

@@ -1,6 +1,5 @@
 package org.ldfi.targets.http.proxy;
 
-import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -34,7 +33,7 @@ final class Attempt {
     private final @Nullable MessageRecorder request;
     private final long startNanos;
     private @Nullable MessageRecorder response;
-    private ByteString commandWords = ByteString.EMPTY;
+    private Message command = Message.OPAQUE_COMMAND;
     private long endNanos = Long.MAX_VALUE;
     private long handlerEndNanos = Long.MAX_VALUE;
     private CallerState callerState = CallerState.WAITING;
@@ -97,10 +96,9 @@ final class Attempt {
         }
     }
 
-    /** Records the words of a command, which stand for its body. */
-    void recordWords(ByteString words) {
+    void recordCommand(Message message) {
         synchronized (run) {
-            commandWords = words;
+            command = message;
         }
     }
 
@@ -198,7 +196,7 @@ final class Attempt {
 
     Message getRequest() {
         synchronized (run) {
-            return request == null ? Message.ofCommand(commandWords) : request.toMessage();
+            return request == null ? command : request.toMessage();
         }
     }
 
@@ -229,6 +227,13 @@ final class Attempt {
             case DISCONNECTED -> injection.action().isDrop() ? Results.TIMEOUT : Results.UNAVAILABLE;
             case ANSWERED -> getHandlerResult();
         };
+    }
+
+    /** Returns whether a fault applies to this attempt or to one below it. */
+    boolean containsFault() {
+        synchronized (run) {
+            return !injection.equals(Injection.NONE) || children.stream().anyMatch(Attempt::containsFault);
+        }
     }
 
     private boolean containsDelay() {

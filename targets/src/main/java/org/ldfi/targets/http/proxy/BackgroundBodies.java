@@ -2,6 +2,7 @@ package org.ldfi.targets.http.proxy;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,6 +15,11 @@ final class BackgroundBodies {
     /** The samples are kept, because a later idle system may show which of their words are parts of ids. */
     private final Map<String, Map<MessageContent, String>> laterSamplesByCall = new HashMap<>();
 
+    private final Map<String, Set<String>> idleSamplesByCall = new HashMap<>();
+    /** A body that an idle system has repeated holds no random id. */
+    private final Set<String> repeatedSamples = new HashSet<>();
+
+    private final Map<String, List<IdTemplate>> templatesByCall = new HashMap<>();
     private final RandomIds randomIds;
 
     BackgroundBodies(RandomIds randomIds) {
@@ -24,7 +30,17 @@ final class BackgroundBodies {
     synchronized void addBody(String callName, String sample, boolean isIdle) {
         MessageContent body = createContent(callName, sample, isIdle);
         int callCount = isIdle ? idleBodiesByCall.size() : laterSamplesByCall.size();
-        if (isIdleBody(body) || (callCount >= MAX_CALL_COUNT && !idleBodiesByCall.containsKey(callName))) {
+        if (isIdle && callCount < MAX_CALL_COUNT) {
+            Set<String> samples = idleSamplesByCall.computeIfAbsent(callName, name -> new HashSet<>());
+            if (samples.contains(sample)) {
+                repeatedSamples.add(sample);
+            } else if (samples.size() < MAX_BODY_COUNT) {
+                samples.add(sample);
+            }
+            templatesByCall.remove(callName);
+        }
+        if ((isIdle ? isIdleBody(body) : isIdleSample(callName, sample))
+                || (callCount >= MAX_CALL_COUNT && !idleBodiesByCall.containsKey(callName))) {
             return;
         }
         if (isIdle) {
@@ -35,7 +51,7 @@ final class BackgroundBodies {
         } else {
             Map<MessageContent, String> samples = laterSamplesByCall.computeIfAbsent(callName, name -> new HashMap<>());
             if (samples.size() == MAX_BODY_COUNT) {
-                samples.values().removeIf(other -> isIdleBody(createContent(callName, other, false)));
+                samples.values().removeIf(other -> isIdleSample(callName, other));
             }
             if (samples.size() < MAX_BODY_COUNT) {
                 samples.put(body, sample);
@@ -46,7 +62,19 @@ final class BackgroundBodies {
     /** Returns whether {@code callName} has had a body after a request that it had in no idle system. */
     synchronized boolean hasOtherBody(String callName) {
         return !laterSamplesByCall.getOrDefault(callName, Map.of()).values().stream()
-                .allMatch(sample -> isIdleBody(createContent(callName, sample, false)));
+                .allMatch(sample -> isIdleSample(callName, sample));
+    }
+
+    private boolean isIdleSample(String callName, String sample) {
+        return isIdleBody(createContent(callName, sample, false))
+                || templatesByCall.computeIfAbsent(callName, this::findTemplates).stream()
+                        .anyMatch(template -> template.matchesSample(sample));
+    }
+
+    private List<IdTemplate> findTemplates(String callName) {
+        Set<String> samples = new HashSet<>(idleSamplesByCall.getOrDefault(callName, Set.of()));
+        samples.removeAll(repeatedSamples);
+        return IdTemplate.findTemplates(samples, group -> true);
     }
 
     private MessageContent createContent(String callName, String sample, boolean isIdle) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
@@ -20,6 +21,13 @@ final class ByteStreamFaults extends ConnectionFaults {
     private static final Set<String> TRANSACTION_ENDS = Set.of("commit", "end", "rollback", "exec");
     /** The Redis commands that consume what they return, so that two equal replies are two deliveries. */
     private static final Pattern CONSUMING_COMMAND = Pattern.compile("pop|move|xread");
+    /** The commands whose reply counts what they have changed. */
+    private static final Pattern WRITING_COMMAND =
+            Pattern.compile("update|insert|delete|merge|.*del|unlink|.rem.*|setnx");
+    /** The Redis commands that may wait for a later event. */
+    private static final Pattern BLOCKING_COMMAND = Pattern.compile("b.*(pop|move).*|xread.*|wait.*");
+    /** The parts of one reply follow each other sooner, so later bytes in an unknown protocol are a push. */
+    private static final long REPLY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final CommandFramer framer = new CommandFramer();
     private final CommandNames commandNames = new CommandNames();
@@ -35,6 +43,8 @@ final class ByteStreamFaults extends ConnectionFaults {
 
     /** Whether the idle system repeats the latest command. */
     private boolean isPoll;
+    /** Whether that poll has an id, so that its words vary. */
+    private boolean hasRandomId;
 
     /** Whether the user has excluded the latest command, and so its reply. */
     private boolean isExcluded;
@@ -44,6 +54,13 @@ final class ByteStreamFaults extends ConnectionFaults {
     private boolean isInHandshake = true;
 
     private boolean hasAttemptInTransaction;
+    /** The run in which the latest command was sent. */
+    private @Nullable Run commandRun;
+    /** Whether the instance's latest bytes were the whole of a push. */
+    private boolean hasEndedPush;
+
+    private long lastReplyNanos;
+    private final StandingConnections.Handshake handshake;
 
     /** The latest reply to a poll. {@code run} is the run whose id it holds, or null. */
     record Reply(MessageContent content, @Nullable Run run) {}
@@ -51,6 +68,7 @@ final class ByteStreamFaults extends ConnectionFaults {
     ByteStreamFaults(InstanceProxy instance, Channel caller) {
         super(instance, caller);
         instance.standingConnections.addConnection(caller, instance.registry.getExclusiveRun() == null);
+        handshake = instance.standingConnections.beginHandshake(caller);
         instance.hasWebSocket = true;
         deliveryName = InjectionPoints.formatDeliveryName(instance.route.instance());
         if (instance.route.naming().hasUnknownProtocol()) {
@@ -65,6 +83,9 @@ final class ByteStreamFaults extends ConnectionFaults {
             attemptRun = null;
             hasAttemptInTransaction = false;
         }
+        if (run != null) {
+            handshake.endHandshake();
+        }
         return isFromCaller ? readCommands(bytes, run) : readReply(bytes, run);
     }
 
@@ -73,6 +94,13 @@ final class ByteStreamFaults extends ConnectionFaults {
         while (framer.getDialect() != Dialect.UNKNOWN && framer.readMessage(bytes)) {
             String sample = framer.takeSample();
             Command command = commandNames.readCommand(framer.getDialect(), sample);
+            if (!isOpaque()) {
+                instance.isDatabase = true;
+            }
+            Command poolCommand = commandNames.getPoolCommand();
+            if (poolCommand != null && !readPoolCommand(run, poolCommand)) {
+                return startIndex;
+            }
             if (command != null) {
                 isInHandshake = false;
             } else if (isInHandshake && run == null && !instance.registry.hasServedRequest()) {
@@ -96,6 +124,14 @@ final class ByteStreamFaults extends ConnectionFaults {
     }
 
     /** Returns whether the command arrives. */
+    private boolean readPoolCommand(@Nullable Run run, Command command) {
+        String callName = InjectionPoints.formatByteStreamName(instance.route.instance()) + "." + command.name();
+        Attempt attempt = beginPoolCommand(run, MessageContent.ofValues(callName, command.sample()));
+        awaitReply(attempt);
+        return applyInjection(attempt, true);
+    }
+
+    /** Returns whether the command arrives. */
     private boolean beginCommand(@Nullable Run run, Command command) {
         if (isOpaque() && !awaitingAttempts.isEmpty()) {
             // The caller's turn goes on.
@@ -115,6 +151,11 @@ final class ByteStreamFaults extends ConnectionFaults {
                         || (hasAttemptInTransaction && !command.name().equals("begin")));
         hasCommand = true;
         isPoll = instance.route.naming().getTraffic().isBackground(content);
+        hasRandomId = instance.route.naming().getTraffic().findTemplateText(content) != null;
+        if (!isPoll) {
+            handshake.recordCommand();
+        }
+        commandRun = run;
         isExcluded = instance.route.naming().isIgnored(content.text());
         awaitingCommand = new Command(command.name(), content.detail());
         awaitReply(attempt);
@@ -142,6 +183,8 @@ final class ByteStreamFaults extends ConnectionFaults {
         if (awaitingAttempts.isEmpty() && !(isExcluded && awaitingCommand != null)) {
             awaitReply(beginDelivery(run, sample, MessageContent.readReplySample(bytes)));
         }
+        hasEndedPush = awaitingCommand == null && !awaitingAttempts.isEmpty() && !hasFilledBuffer();
+        lastReplyNanos = System.nanoTime();
         awaitingCommand = null;
         boolean arrives = awaitingAttempts.stream().allMatch(attempt -> applyInjection(attempt, false));
         awaitingAttempts.clear();
@@ -157,17 +200,25 @@ final class ByteStreamFaults extends ConnectionFaults {
         boolean hasRunId = containsRunId(sample, run);
         if (command == null ? isOpaque() : command.name().equals(CommandNames.UNKNOWN)) {
             boolean isHandshake = framer.getDialect() == Dialect.TLS && !hasCommand;
-            // Further bytes after a reply may be the rest of it.
-            return isHandshake || (command == null && attemptRun != null)
+            boolean isRestOfMessage = command == null
+                    && attemptRun != null
+                    && !hasEndedPush
+                    && System.nanoTime() - lastReplyNanos < REPLY_PAUSE_NANOS;
+            return isHandshake || isRestOfMessage
                     ? null
-                    : beginAttempt(run, MessageContent.ofOpaqueBytes(deliveryName, sample), hasRunId);
+                    : beginReply(run, MessageContent.ofOpaqueBytes(deliveryName, sample), hasRunId);
         }
-        if (command == null) {
+        if (command == null || precedesRun(command, run)) {
             return null;
         }
-        String poll = command.name() + " " + MessageContent.extractWords(command.sample());
-        MessageContent content = MessageContent.ofStructure(
-                deliveryName, poll + " " + encodeIds(deliveryName + " " + command.name(), replySample));
+        String reply = encodeIds(deliveryName + " " + command.name(), replySample);
+        if (!isPoll && run == null && !instance.registry.hasServedRequest()) {
+            // The command may yet prove to be a poll with an id.
+            beginReply(null, createReplyContent(command, command.name(), reply), false);
+        }
+        String poll =
+                hasRandomId ? command.name() : command.name() + " " + MessageContent.extractWords(command.sample());
+        MessageContent content = createReplyContent(command, poll, reply);
         // A poll that keeps reporting the state that a request has left delivers it once.
         Reply previous = instance.repliesByPoll.get(poll);
         if (previous != null
@@ -175,12 +226,26 @@ final class ByteStreamFaults extends ConnectionFaults {
                 && (!hasRunId || Objects.equals(run, previous.run()))) {
             return null;
         }
-        Attempt attempt = beginAttempt(run, content, hasRunId);
+        Attempt attempt = beginReply(run, content, hasRunId);
         boolean arrives = attempt == null || attempt.injection.equals(Injection.NONE);
         if (isPoll && arrives && !CONSUMING_COMMAND.matcher(command.name()).find()) {
             instance.repliesByPoll.put(poll, new Reply(content, hasRunId ? run : null));
         }
         return attempt;
+    }
+
+    private MessageContent createReplyContent(Command command, String poll, String reply) {
+        return WRITING_COMMAND.matcher(command.name()).matches()
+                ? MessageContent.ofChangeCounts(deliveryName, poll + " " + reply)
+                : MessageContent.ofStructure(deliveryName, poll + " " + reply);
+    }
+
+    /** Returns whether Redis has executed {@code command} before {@code run} began, so that the reply holds none of its work. */
+    private boolean precedesRun(Command command, @Nullable Run run) {
+        return run != null
+                && !run.equals(commandRun)
+                && framer.getDialect() == Dialect.REDIS
+                && !BLOCKING_COMMAND.matcher(command.name()).matches();
     }
 
     private int readPushes(ByteBuf bytes, @Nullable Run run) {

@@ -39,6 +39,11 @@ public interface CallNaming {
         return callName;
     }
 
+    /** As {@link #formatCommandName(String, byte[])}, but the values in the headers of {@code command} can also tell racing ones apart. */
+    default String formatCommandName(String callName, Message command) {
+        return formatCommandName(callName, command.body().toByteArray());
+    }
+
     /** Returns what all proxies of the system have learned about its messages. */
     TrafficProfile getTraffic();
 

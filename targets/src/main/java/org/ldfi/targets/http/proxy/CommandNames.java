@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the messages of one connection to a plain TCP service into commands. Every message that awaits a reply is one, apart
- * from those that open, test or close the connection: they depend on pools and timers, and not on the request.
+ * from those that open, test or close the connection. Of these, pings and session settings are <em>pool commands</em>, which may depend
+ * on pools and timers, and not on the request.
  */
 final class CommandNames {
     /** The name of every command that has no other. */
     static final String UNKNOWN = "";
 
+    private static final String PING = "ping";
+    private static final String SETUP = "setup";
+    private static final Set<String> LOGIN_COMMANDS = Set.of("auth", "saslstart", "saslcontinue");
     private static final int MAX_STATEMENT_COUNT = 1000;
     /** The commands that test or close a connection. */
     private static final Set<String> POOL_COMMANDS =
@@ -59,6 +63,7 @@ final class CommandNames {
     /** What the PostgreSQL messages since the last command have prepared or bound. */
     private @Nullable String pendingContent;
 
+    private @Nullable Command poolCommand;
     private boolean hasCommand;
     private boolean hasExecuteSinceFlush;
     private boolean awaitsStatementId;
@@ -76,6 +81,7 @@ final class CommandNames {
     /** Returns the command that the message {@code sample} completes, or null if it completes none. */
     @Nullable
     Command readCommand(CommandFramer.Dialect dialect, String sample) {
+        poolCommand = null;
         Command command = switch (dialect) {
             case POSTGRES -> readPostgresCommand(sample);
             case MYSQL -> readMysqlCommand(sample);
@@ -84,6 +90,12 @@ final class CommandNames {
         };
         hasCommand |= command != null;
         return command;
+    }
+
+    /** Returns the pool command that the latest message has completed, or null. */
+    @Nullable
+    Command getPoolCommand() {
+        return poolCommand;
     }
 
     /** Reads the start of the reply to the latest command. */
@@ -108,6 +120,11 @@ final class CommandNames {
 
     private @Nullable Command readNamedCommand(String sample) {
         String name = parseName(sample);
+        if (name.equals(PING) || name.equals("version")) {
+            poolCommand = new Command(PING, sample);
+        } else if (!hasCommand && SESSION_COMMANDS.contains(name) && !LOGIN_COMMANDS.contains(name)) {
+            poolCommand = new Command(SETUP, sample);
+        }
         return POOL_COMMANDS.contains(name) || (!hasCommand && SESSION_COMMANDS.contains(name))
                 ? null
                 : new Command(name, sample);
@@ -170,10 +187,17 @@ final class CommandNames {
         String content =
                 statementsById.getOrDefault(body.substring(0, idLength), statement) + "\0" + body.substring(idLength);
         return switch (sample.charAt(SQL_HEADER_BYTES - 1)) {
-            // COM_QUIT, COM_PING; and COM_STMT_SEND_LONG_DATA and COM_STMT_CLOSE, which have no reply.
-            case 0x01, 0x0e, 0x18, 0x19 -> null;
+            // COM_QUIT; and COM_STMT_SEND_LONG_DATA and COM_STMT_CLOSE, which have no reply.
+            case 0x01, 0x18, 0x19 -> null;
+            case 0x0e -> {
+                poolCommand = new Command(PING, "");
+                yield null;
+            }
             // COM_INIT_DB, COM_CHANGE_USER, COM_SET_OPTION and COM_RESET_CONNECTION.
-            case 0x02, 0x11, 0x1b, 0x1f -> hasCommand ? new Command("session", "") : null;
+            case 0x02, 0x11, 0x1b, 0x1f -> {
+                poolCommand = hasCommand ? null : new Command(SETUP, "");
+                yield hasCommand ? new Command("session", "") : null;
+            }
             case 0x03 -> {
                 // COM_QUERY may start with an empty list of attributes.
                 String text = body.startsWith("\0\1") ? body.substring(2) : body;
@@ -205,11 +229,12 @@ final class CommandNames {
     private @Nullable Command readStatement(String text, String content) {
         // The end of a longer text may be missing from its sample.
         boolean isWhole = text.length() < MessageContent.SAMPLE_LENGTH / 2;
-        return isWhole && (SqlStatements.isEmpty(text) || (!hasCommand && SqlStatements.isSessionSetup(text)))
-                ? null
-                : new Command(
-                        SqlStatements.readKeyword(isWhole ? text : text.substring(0, text.lastIndexOf(' ') + 1)),
-                        content);
+        if (isWhole && (SqlStatements.isEmpty(text) || (!hasCommand && SqlStatements.isSessionSetup(text)))) {
+            poolCommand = new Command(SqlStatements.isEmpty(text) ? PING : SETUP, content);
+            return null;
+        }
+        return new Command(
+                SqlStatements.readKeyword(isWhole ? text : text.substring(0, text.lastIndexOf(' ') + 1)), content);
     }
 
     private void storeStatement(String id) {

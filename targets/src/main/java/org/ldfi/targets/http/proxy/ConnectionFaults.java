@@ -1,6 +1,5 @@
 package org.ldfi.targets.http.proxy;
 
-import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.HashSet;
@@ -14,10 +13,18 @@ import org.ldfi.model.FaultKind;
  * to that run. A subclass finds the messages, and decides about each before its last byte is forwarded.
  */
 abstract class ConnectionFaults implements Tunnel.Filter {
+    /** Ends the name of a request's message that a poll sends too, so that it shifts the number of no other. */
+    private static final String POLLED_SUFFIX = ".polled";
+
     final InstanceProxy instance;
     private final Channel caller;
     /** The instances that have been looked up, and are not known to be the caller. */
     private final Set<String> otherInstances = new HashSet<>();
+    /** Those of {@link #otherInstances} that may still be the caller. */
+    private final Set<String> unknownInstances = new HashSet<>();
+
+    private boolean isReadingCaller;
+    private boolean hasFilledBuffer;
     /** A stream that has lost bytes cannot go on, so it stays silent until its run closes it. */
     private boolean isSilenced;
 
@@ -37,6 +44,8 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     public final int countForwardedBytes(ByteBuf bytes, boolean isFromCaller) {
         Run run = instance.registry.getExclusiveRun();
         String name = instance.route.instance();
+        isReadingCaller = isFromCaller;
+        hasFilledBuffer = !bytes.isWritable();
         if (run != null && !isSilenced && run.plan.faults().contains(new Fault(FaultKind.HANG, name))) {
             discardMessages(run, true);
             // A caller may not get past its handshake, so any bytes count as the attempt that the hang met.
@@ -51,13 +60,18 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         return isSilenced ? bytes.readableBytes() : readBytes(bytes.slice(), isFromCaller, run);
     }
 
+    /** Returns whether the latest bytes end where the receive buffer did, so that the sender may have written more with them. */
+    final boolean hasFilledBuffer() {
+        return hasFilledBuffer;
+    }
+
     private void closeIfCallerHasCrashed(Run run) {
-        for (String crashedInstance : run.listCrashedInstances()) {
-            if (otherInstances.add(crashedInstance)
-                    && Boolean.TRUE.equals(instance.registry.isCaller(crashedInstance, caller))) {
-                isEnding = true;
-                Channels.closeAbruptly(caller);
-            }
+        Set<String> candidates = new HashSet<>(run.listCrashedInstances());
+        candidates.removeAll(otherInstances);
+        otherInstances.addAll(candidates);
+        if (instance.registry.isAnyCaller(candidates, caller, unknownInstances::add)) {
+            isEnding = true;
+            Channels.closeAbruptly(caller);
         }
     }
 
@@ -82,24 +96,62 @@ abstract class ConnectionFaults implements Tunnel.Filter {
      * @param isWorkOfRun whether the message is known to serve {@code run}, even if it looks like background traffic
      */
     final @Nullable Attempt beginAttempt(@Nullable Run run, MessageContent content, boolean isWorkOfRun) {
+        return beginAttempt(run, content, isWorkOfRun, true);
+    }
+
+    private @Nullable Attempt beginAttempt(
+            @Nullable Run run, MessageContent content, boolean isWorkOfRun, boolean mayBeCaused) {
         CallNaming naming = instance.route.naming();
+        TrafficProfile traffic = naming.getTraffic();
         boolean isIgnored = naming.isIgnored(content.text());
-        if (isIgnored || (!isWorkOfRun && naming.getTraffic().isBackground(content))) {
-            if (run != null) {
-                naming.recordBypass("", content.text());
-            }
-            if (run != null && !isIgnored) {
-                naming.getTraffic().recordBypass(content);
-            }
-            return null;
-        }
+        String pollText = isIgnored || isWorkOfRun ? null : traffic.findBackgroundText(content);
         if (run == null) {
-            instance.registry.recordIdleCommand(content);
+            instance.registry.recordIdleArrival(pollText == null ? content.text() : pollText, traffic);
+            if (!isIgnored && pollText == null) {
+                instance.registry.recordIdleCommand(content);
+            }
             return null;
         }
-        ByteString words = content.isOpaque() ? ByteString.EMPTY : ByteString.copyFromUtf8(content.text());
-        return run.recordCommand(
-                instance.route.instance(), naming.formatCommandName(content.callName(), words.toByteArray()), words);
+        if (!isIgnored && pollText == null) {
+            return recordCommand(run, content.callName(), content);
+        }
+        if (pollText != null && mayBeCaused && run.claimExemptMessage(pollText, traffic.getPeriod(pollText, true))) {
+            return recordCommand(run, content.callName() + POLLED_SUFFIX, content);
+        }
+        naming.recordBypass("", content.text());
+        if (!isIgnored) {
+            traffic.recordBypass(content);
+        }
+        return null;
+    }
+
+    /** As {@link #beginAttempt}, for the reply to a command that is no attempt. If the request had caused a poll, its command would be one. */
+    final @Nullable Attempt beginReply(@Nullable Run run, MessageContent content, boolean isWorkOfRun) {
+        return beginAttempt(run, content, isWorkOfRun, false);
+    }
+
+    /** Returns the attempt of a ping or a session setting, or null unless each run of the request sends it. */
+    final @Nullable Attempt beginPoolCommand(@Nullable Run run, MessageContent content) {
+        TrafficProfile traffic = instance.route.naming().getTraffic();
+        if (run == null) {
+            instance.registry.recordIdleArrival(content.text(), traffic);
+            return null;
+        }
+        return !instance.route.naming().isIgnored(content.text())
+                        && run.claimExemptMessage(content.text(), traffic.getPeriod(content.text(), false))
+                ? recordCommand(run, content.callName(), content)
+                : null;
+    }
+
+    private @Nullable Attempt recordCommand(Run run, String callName, MessageContent content) {
+        CallNaming naming = instance.route.naming();
+        if (isReadingCaller) {
+            run.listCrashedInstances().stream()
+                    .filter(unknownInstances::contains)
+                    .forEach(naming.getTraffic()::recordUnknownSender);
+        }
+        Message command = Message.ofCommand(content);
+        return run.recordCommand(instance.route.instance(), naming.formatCommandName(callName, command), command);
     }
 
     static boolean containsRunId(String sample, @Nullable Run run) {

@@ -45,6 +45,8 @@ final class InstanceProxy {
     final StandingConnections standingConnections;
     /** Whether a caller has opened a WebSocket or another tunnel, whose messages carry no trace id. */
     volatile boolean hasWebSocket;
+    /** Whether callers have sent commands in the protocol of a database that the proxy knows. */
+    volatile boolean isDatabase;
 
     /** How many open calls have preceded all requests, and may yet prove to be standing. */
     final AtomicInteger undecidedCallCount = new AtomicInteger();

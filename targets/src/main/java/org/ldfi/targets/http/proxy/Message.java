@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.FaultKind;
 
@@ -37,9 +38,18 @@ public record Message(
     /** A campaign cuts no stream after more messages than a stream of this length allows. */
     static final int MAX_COUNTED_MESSAGES = FaultKind.MAX_CUT_MESSAGE_COUNT + 1;
 
-    /** Returns what stands for a command to a plain TCP service. Its {@code words} tell racing commands apart. */
-    static Message ofCommand(ByteString words) {
-        return new Message("", "", 0, List.of(), words, List.of(), false, 0);
+    static final Message OPAQUE_COMMAND = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false, 0);
+
+    /** Returns what stands for a message without a trace id. Its words are the body, and its values the headers; they tell racing ones apart. */
+    static Message ofCommand(MessageContent content) {
+        if (content.isOpaque()) {
+            return OPAQUE_COMMAND;
+        }
+        List<String> values = content.listValues();
+        List<Map.Entry<String, String>> headers = IntStream.range(0, values.size())
+                .mapToObj(index -> Map.entry("value" + index, values.get(index)))
+                .toList();
+        return new Message("", "", 0, headers, ByteString.copyFromUtf8(content.text()), List.of(), false, 0);
     }
 
     /** Returns the first value of the header {@code name}, or an empty string. */

@@ -2,6 +2,7 @@ package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +31,11 @@ public record MessageContent(String callName, String text, String detail) {
     /** A number, a time or an id. */
     private static final Pattern VALUE = Pattern.compile("(?<![\\w.-])(?=[\\w.-]*[0-9])-?\\w[\\w.:-]*+");
 
+    /** A key, a literal or a binary parameter. */
+    private static final Pattern ARGUMENT = Pattern.compile("[^\\r\\n ,()'\"=]+");
+
+    private static final int MAX_VALUE_COUNT = 128;
+
     private static final Pattern OPAQUE_TEXT = Pattern.compile(".* [0-9]+ bytes");
 
     /** Returns the content of a message whose values matter, such as the key of a command. */
@@ -43,9 +49,27 @@ public record MessageContent(String callName, String text, String detail) {
                 callName, ofValues(callName, sample).text, VALUE.matcher(sample).replaceAll("0"));
     }
 
+    /** As {@link #ofStructure}, for a reply in which a value other than 0 may say that its command has changed something. */
+    static MessageContent ofChangeCounts(String callName, String sample) {
+        return new MessageContent(
+                callName,
+                ofValues(callName, sample).text,
+                VALUE.matcher(sample).replaceAll(value -> value.group().equals("0") ? "0" : "1"));
+    }
+
     /** Returns the content of a message that is encrypted, or of an unknown protocol. */
     static MessageContent ofOpaqueBytes(String callName, String sample) {
         return new MessageContent(callName, callName + " " + sample.length() + " bytes", sample);
+    }
+
+    /** Returns the first arguments of the message that are more than a word. */
+    List<String> listValues() {
+        return ARGUMENT.matcher(detail)
+                .results()
+                .map(MatchResult::group)
+                .filter(argument -> !WORD.matcher(argument).matches())
+                .limit(MAX_VALUE_COUNT)
+                .toList();
     }
 
     boolean isOpaque() {

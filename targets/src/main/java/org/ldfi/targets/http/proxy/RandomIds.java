@@ -72,23 +72,27 @@ final class RandomIds {
         }
         Affixes affixes = new Affixes(
                 token.substring(0, measureCommonPrefix(previous, token)),
-                token.substring(token.length()
-                        - measureCommonPrefix(
-                                new StringBuilder(previous).reverse(), new StringBuilder(token).reverse())));
+                token.substring(token.length() - measureCommonSuffix(previous, token)));
         if (isRandom(affixes.extractId(previous)) && isRandom(affixes.extractId(token))) {
             affixesByField.put(field, affixes);
         }
     }
 
-    /** Two ids may start alike by chance, so the prefix ends at a delimiter. The arguments are unequal and have one length. */
-    private static int measureCommonPrefix(CharSequence first, CharSequence second) {
+    /** Two ids may start alike by chance, so the prefix ends at a delimiter. */
+    static int measureCommonPrefix(CharSequence first, CharSequence second) {
         int length = 0;
-        for (int index = 0; first.charAt(index) == second.charAt(index); index++) {
+        for (int index = 0;
+                index < Math.min(first.length(), second.length()) && first.charAt(index) == second.charAt(index);
+                index++) {
             if (!Character.isLetterOrDigit(first.charAt(index))) {
                 length = index + 1;
             }
         }
         return length;
+    }
+
+    static int measureCommonSuffix(String first, String second) {
+        return measureCommonPrefix(new StringBuilder(first).reverse(), new StringBuilder(second).reverse());
     }
 
     private static boolean isRandom(String id) {

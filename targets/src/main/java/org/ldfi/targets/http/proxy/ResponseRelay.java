@@ -163,6 +163,9 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
     private void forwardFinalPart(Exchange current, HttpResponse head, HttpObject part, boolean isUpgrade) {
         boolean isEnd = part instanceof LastHttpContent;
         Attempt attempt = current.decision.attempt();
+        if (isEnd && attempt != null && head.status().codeClass() == HttpStatusClass.SUCCESS) {
+            relay.instance.route.naming().getTraffic().recordFiniteCall(attempt.position.callName());
+        }
         if (part instanceof HttpResponse && attempt != null && BodyFramers.createFramer(head.headers()) != null) {
             StreamFaults.watchOpenStream(relay.instance, current, attempt);
         }

@@ -1,6 +1,5 @@
 package org.ldfi.targets.http.proxy;
 
-import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Fault;
@@ -23,6 +23,8 @@ public final class Run {
     public static final int MAX_ATTEMPT_COUNT = 10_000;
 
     private static final int MAX_RECORDED_BODY_BYTES = 64 << 20;
+    /** A message that its sender does not await can arrive this long after the run's last event. */
+    private static final long EXEMPT_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     final RunPlan plan;
     final RunLog log = new RunLog();
@@ -39,11 +41,15 @@ public final class Run {
     private final List<Runnable> connectionClosers = new ArrayList<>();
     private final List<Runnable> tcpConnectionClosers = new ArrayList<>();
     private final List<Long> eventNanos = new ArrayList<>();
+    private final List<ExemptArrival> exemptArrivals = new ArrayList<>();
+    private final Map<String, Integer> causedCountsByText = new HashMap<>();
     private long lastEventNanos;
     private long stepStartNanos;
 
     /** Whether the latest step reached its proxy late, or null if it has not reached it. */
     private @Nullable Boolean isStepLate;
+
+    private record ExemptArrival(String text, long nanos, Duration idlePeriod) {}
 
     Run(RunPlan plan, String id) {
         this.id = id;
@@ -132,14 +138,14 @@ public final class Run {
     }
 
     /** Returns the attempt of a message without a trace id to or from {@code instance}, or null if the message is none. */
-    synchronized @Nullable Attempt recordCommand(String instance, String callName, ByteString words) {
+    synchronized @Nullable Attempt recordCommand(String instance, String callName, Message command) {
         log.isTruncated |= attemptsById.size() >= MAX_ATTEMPT_COUNT;
         if (log.isTruncated || crashedInstances.contains(instance)) {
             return null;
         }
         // Bytes do not show where a reply ends, so the faults alone determine the result.
         Attempt attempt = beginAttempt(null, callName, instance, null);
-        attempt.recordWords(words);
+        attempt.recordCommand(command);
         attempt.recordHandlerEnd(Results.OK);
         if (attempt.injection.action() == Injection.Action.FORWARD) {
             attempt.recordDelivery();
@@ -147,6 +153,30 @@ public final class Run {
             attempt.recordDisconnect();
         }
         return attempt;
+    }
+
+    /** Returns whether the exempt message {@code text} is one of those that the request causes, and otherwise records its arrival. */
+    synchronized boolean claimExemptMessage(String text, Duration idlePeriod) {
+        int causedCount = plan.causedCountsByText().getOrDefault(text, 0);
+        if (causedCount > 0 && causedCountsByText.merge(text, 1, Integer::sum) <= causedCount) {
+            return true;
+        }
+        if (exemptArrivals.size() < MAX_ATTEMPT_COUNT) {
+            exemptArrivals.add(new ExemptArrival(text, getElapsedNanos(), idlePeriod));
+        }
+        return false;
+    }
+
+    /** Returns the exempt messages that arrived while the request was being served, by their text. */
+    synchronized Map<String, ExemptMessages> countExemptMessages() {
+        long endNanos = lastEventNanos + EXEMPT_MARGIN_NANOS;
+        return exemptArrivals.stream()
+                .filter(arrival -> arrival.nanos() <= endNanos)
+                .collect(Collectors.toMap(
+                        ExemptArrival::text,
+                        arrival -> new ExemptMessages(
+                                1, (double) endNanos / arrival.idlePeriod().toNanos()),
+                        (earlier, later) -> new ExemptMessages(earlier.count() + 1, later.expectedCount())));
     }
 
     /** Records one attempt for all that is sent to the hung, plain TCP service {@code instance}. */
@@ -192,6 +222,11 @@ public final class Run {
         return findParent(parentIds)
                 .filter(parent -> crashedInstances.contains(parent.position.instance()))
                 .isPresent();
+    }
+
+    /** Returns whether {@code parentIds} identify an enclosing attempt or a step of the client. */
+    synchronized boolean hasParent(List<String> parentIds) {
+        return findParent(parentIds).isPresent() || parentIds.stream().anyMatch(isReceivedByStepId::containsKey);
     }
 
     private Optional<Attempt> findParent(List<String> parentIds) {

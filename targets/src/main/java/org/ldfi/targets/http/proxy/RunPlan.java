@@ -1,6 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
 import java.util.List;
+import java.util.Map;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -11,8 +12,12 @@ import org.ldfi.model.FaultSet;
  *
  * @param isExclusive whether the run has the system to itself. Only then does a crashed instance refuse connections.
  *     In a shared run it resets the requests that carry the run's trace id
+ * @param causedCountsByText how many of the {@link ExemptMessages} with each text the request causes. That many are attempts
  */
-public record RunPlan(FaultSet faults, boolean isExclusive) {
+public record RunPlan(FaultSet faults, boolean isExclusive, Map<String, Integer> causedCountsByText) {
+    public RunPlan(FaultSet faults, boolean isExclusive) {
+        this(faults, isExclusive, Map.of());
+    }
 
     /** Returns whether {@code instance} is down from the start of the run. */
     boolean isCrashed(String instance) {

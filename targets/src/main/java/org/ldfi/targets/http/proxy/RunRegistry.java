@@ -5,10 +5,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -16,6 +18,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +48,11 @@ public final class RunRegistry {
     private final Map<String, Long> standingCountsByCall = new HashMap<>();
     private final AbortedHandshakes abortedHandshakes = new AbortedHandshakes();
     private final List<Runnable> beginListeners = new CopyOnWriteArrayList<>();
-    private volatile CallerLookup callerLookup = (instance, serverPort, callerPort, proxyPort) -> null;
+    private volatile CallerLookup callerLookup = (instance, callerPort, proxyPort) -> null;
+    /** The arrival times, since the start, of the messages of a system that has served no request. */
+    private final Map<String, LongSummaryStatistics> idleTimesByText = new HashMap<>();
+
+    private Map<String, ExemptMessages> latestExemptMessages = Map.of();
     private @Nullable Run exclusiveRun;
     private long outsideCommandCount;
     private boolean hasServedRequest;
@@ -129,6 +136,7 @@ public final class RunRegistry {
             }
             if (run.equals(exclusiveRun)) {
                 exclusiveRun = null;
+                latestExemptMessages = run.countExemptMessages();
             }
         }
         restoreServices(run, false);
@@ -156,6 +164,21 @@ public final class RunRegistry {
     public synchronized void recordSystemStart() {
         hasServedRequest = false;
         hasServedFaults = false;
+        idleTimesByText.clear();
+    }
+
+    /** Returns the exempt messages of the exclusive run that was removed last, by their text. */
+    public synchronized Map<String, ExemptMessages> getLatestExemptMessages() {
+        return latestExemptMessages;
+    }
+
+    /** Records a message outside runs, so that {@code traffic} learns how often a system without requests sends {@code text}. */
+    synchronized void recordIdleArrival(String text, TrafficProfile traffic) {
+        if (!hasServedRequest && (idleTimesByText.size() < MAX_LATE_CALL_COUNT || idleTimesByText.containsKey(text))) {
+            LongSummaryStatistics times = idleTimesByText.computeIfAbsent(text, key -> new LongSummaryStatistics());
+            times.accept(System.nanoTime());
+            traffic.learnPeriod(text, times);
+        }
     }
 
     synchronized boolean hasServedRequest() {
@@ -292,7 +315,10 @@ public final class RunRegistry {
                         .flatMap(TraceContext::listParentIds)
                         .toList();
                 if (isFromCrashedInstance(
-                        run.listCrashedInstances(), run.hasCrashedParent(parentIds), context, caller)) {
+                                route, run.listCrashedInstances(), run.hasCrashedParent(parentIds), context, caller)
+                        || (!context.canHoldTag()
+                                && !run.hasParent(parentIds)
+                                && hasCrashedProcess(route, run, caller))) {
                     return Decision.REJECT;
                 }
                 hasServedRequest = true;
@@ -317,9 +343,13 @@ public final class RunRegistry {
                         .findFirst()
                         .orElse(false);
                 if ((hasEndedParent && route.naming().isEntry())
-                        || isFromCrashedInstance(run.crashedInstances(), hasEndedParent, context, caller)) {
+                        || isFromCrashedInstance(route, run.crashedInstances(), hasEndedParent, context, caller)) {
                     return Decision.REJECT;
                 }
+            }
+            // A timer or a thread pool can keep the context of the request that started it.
+            if (run != null && exclusiveRun != null && containsRunId(request, exclusiveRun)) {
+                return decideStaleRequest(route, caller, request, callName.get(), exclusiveRun);
             }
             if (run != null && hasLastingFault(run.faults())) {
                 // A rejection would keep a queue's consumer retrying during later runs.
@@ -358,16 +388,79 @@ public final class RunRegistry {
                 : new Decision(Injection.NONE, null, null, untracedName);
     }
 
+    private static boolean containsRunId(HttpRequest request, Run run) {
+        return Stream.concat(
+                        Stream.of(request.uri()),
+                        request.headers().entries().stream().map(Map.Entry::getValue))
+                .anyMatch(text -> text.contains(run.getId()));
+    }
+
+    /** Makes {@code request}, which has the id of {@code run} and the trace context of an earlier one, an attempt of {@code run}. */
+    private Decision decideStaleRequest(
+            ProxyServer.Route route, Channel caller, HttpRequest request, String callName, Run run) {
+        if (hasCrashedProcess(route, run, caller)) {
+            return Decision.REJECT;
+        }
+        Decision decision = run.decideRequest(List.of(), callName, route.instance(), request);
+        Attempt attempt = decision.attempt();
+        if (attempt != null) {
+            List<TraceContext> contexts = TraceContext.parseAll(request.headers()).stream()
+                    .map(stale -> new TraceContext(stale.format(), run.getTraceId(), "", "", stale.flags()))
+                    .toList();
+            writeChildContexts(route.naming().getTraffic(), request, contexts, attempt);
+        }
+        return decision;
+    }
+
     /** The trace context points to a crashed instance also if a healthy consumer has got it with a job. */
     private boolean isFromCrashedInstance(
-            Set<String> crashedInstances, boolean hasCrashedParent, TraceContext context, Channel caller) {
+            ProxyServer.Route route,
+            Set<String> crashedInstances,
+            boolean hasCrashedParent,
+            TraceContext context,
+            Channel caller) {
         boolean hasTag = crashedInstances.stream()
                 .anyMatch(
                         instance -> context.traceId().equals(TraceContext.formatTaggedId(context.traceId(), instance)));
-        return (hasCrashedParent || hasTag)
-                && (crashedInstances.isEmpty()
-                        || !crashedInstances.stream()
-                                .allMatch(instance -> Boolean.FALSE.equals(isCaller(instance, caller))));
+        if (!hasCrashedParent && !hasTag) {
+            return false;
+        }
+        List<String> unknownInstances = new ArrayList<>();
+        if (isAnyCaller(crashedInstances, caller, unknownInstances::add)) {
+            return true;
+        }
+        // A job reaches its consumer in a message without a trace id.
+        if (hasUntracedMessages()) {
+            unknownInstances.forEach(route.naming().getTraffic()::recordUnknownSender);
+        }
+        return crashedInstances.isEmpty() || !unknownInstances.isEmpty();
+    }
+
+    /** Decides about a call whose trace context says nothing about its caller. */
+    private boolean hasCrashedProcess(ProxyServer.Route route, Run run, Channel caller) {
+        return isAnyCaller(run.listCrashedInstances(), caller, route.naming().getTraffic()::recordUnknownSender);
+    }
+
+    /**
+     * Returns whether one of {@code candidates} is known to have opened {@code caller}. If none is, {@code unknownListener} receives those
+     * that may have. A database sends nothing of its own accord.
+     */
+    boolean isAnyCaller(Collection<String> candidates, Channel caller, Consumer<String> unknownListener) {
+        List<String> unknownInstances = new ArrayList<>();
+        for (String candidate : candidates) {
+            Boolean isCaller = isCaller(candidate, caller);
+            if (Boolean.TRUE.equals(isCaller)) {
+                return true;
+            }
+            if (isCaller == null
+                    && instances.stream()
+                            .noneMatch(proxy ->
+                                    proxy.isDatabase && proxy.route.instance().equals(candidate))) {
+                unknownInstances.add(candidate);
+            }
+        }
+        unknownInstances.forEach(unknownListener);
+        return false;
     }
 
     public void setCallerLookup(CallerLookup lookup) {
@@ -375,17 +468,11 @@ public final class RunRegistry {
     }
 
     /** Returns whether {@code instance} has opened the connection or stream {@code caller}, or null if that is unknown. */
-    @Nullable
-    Boolean isCaller(String instance, Channel caller) {
-        for (InstanceProxy proxy : instances) {
-            if (proxy.route.instance().equals(instance)
-                    && caller.remoteAddress() instanceof InetSocketAddress source
-                    && caller.localAddress() instanceof InetSocketAddress destination) {
-                return callerLookup.isCaller(
-                        instance, proxy.route.upstream().getPort(), source.getPort(), destination.getPort());
-            }
-        }
-        return null;
+    private @Nullable Boolean isCaller(String instance, Channel caller) {
+        return caller.remoteAddress() instanceof InetSocketAddress source
+                        && caller.localAddress() instanceof InetSocketAddress destination
+                ? callerLookup.isCaller(instance, source.getPort(), destination.getPort())
+                : null;
     }
 
     /** Some tracers pass on nothing but the trace id. Then only that can tell the calls of a crashed instance from the others. */

@@ -3,6 +3,8 @@ package org.ldfi.targets.http.proxy;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -23,6 +25,7 @@ final class StandingConnections {
     /** How many connections callers keep. All copies share it, so that it also holds for the first run on a new one. */
     private final AtomicInteger expectedCount;
 
+    private final Set<Handshake> handshakes = ConcurrentHashMap.newKeySet();
     private volatile long quietEndNanos = System.nanoTime();
     private int openCount;
     private int standingCount;
@@ -31,6 +34,21 @@ final class StandingConnections {
      * negative, which ends the waits. It starts at 1, so that one timeout on a busy machine does not.
      */
     private int reconnectionBalance = 1;
+
+    /** The commands with which a client follows its connection to a plain TCP service outside runs, up to their first pause. */
+    final class Handshake {
+        private volatile long endNanos = computeQuietEndNanos();
+
+        void recordCommand() {
+            if (endNanos - System.nanoTime() > 0) {
+                endNanos = computeQuietEndNanos();
+            }
+        }
+
+        void endHandshake() {
+            handshakes.remove(this);
+        }
+    }
 
     StandingConnections(AtomicInteger expectedCount) {
         this.expectedCount = expectedCount;
@@ -48,7 +66,25 @@ final class StandingConnections {
 
     /** Records a message that opens a connection. The next run must not take those that follow it for its own. */
     void recordHandshake() {
-        quietEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(QUIET_MS);
+        quietEndNanos = computeQuietEndNanos();
+    }
+
+    /** Returns the handshake of {@code caller}. The next run waits for it, unless the connection has closed, as that of a check has. */
+    Handshake beginHandshake(Channel caller) {
+        Handshake handshake = new Handshake();
+        handshakes.add(handshake);
+        caller.closeFuture().addListener(closed -> handshake.endHandshake());
+        return handshake;
+    }
+
+    private static long computeQuietEndNanos() {
+        return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(QUIET_MS);
+    }
+
+    private boolean isQuiet() {
+        long nowNanos = System.nanoTime();
+        return quietEndNanos - nowNanos <= 0
+                && handshakes.stream().allMatch(handshake -> handshake.endNanos - nowNanos <= 0);
     }
 
     private synchronized void changeCounts(int change, boolean isStanding) {
@@ -64,8 +100,8 @@ final class StandingConnections {
                 Thread.sleep(HANDSHAKE_MS);
             }
             long deadlineNanos = System.nanoTime() + RECONNECTION_TIMEOUT.toNanos();
-            while (quietEndNanos - System.nanoTime() > 0 && deadlineNanos - System.nanoTime() > 0) {
-                TimeUnit.NANOSECONDS.sleep(quietEndNanos - System.nanoTime());
+            while (!isQuiet() && deadlineNanos - System.nanoTime() > 0) {
+                Thread.sleep(HANDSHAKE_MS);
             }
         } catch (InterruptedException e) {
             // The run ends at its next wait.

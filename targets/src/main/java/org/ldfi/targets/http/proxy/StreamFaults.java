@@ -26,7 +26,7 @@ import org.ldfi.lineage.InjectionPoints;
 final class StreamFaults extends ConnectionFaults {
     /** A call that precedes all requests is standing once it has been open for this long. */
     private static final long IDLE_OPEN_MS = 1000;
-    /** A stream of a run without faults is standing once the run has had no other event for this long. */
+    /** A stream is standing once its run has had no other event for this long. */
     private static final Duration RUN_OPEN_TIME = Duration.ofSeconds(2);
     /** A long poll is sent again within this time of its response. */
     private static final long REOPEN_MS = 5000;
@@ -84,10 +84,18 @@ final class StreamFaults extends ConnectionFaults {
         return stream;
     }
 
-    /** Marks the call of {@code exchange}, whose response is a stream, as standing if it outlives a run without faults. */
+    /**
+     * Marks the call of {@code exchange}, whose response is a stream, as standing if it outlives its run. It is left alone if a fault may
+     * keep it from ending: one applies to it or below it, or the run has faults and such a stream has ended before.
+     */
     static void watchOpenStream(InstanceProxy instance, Exchange exchange, Attempt attempt) {
         Run run = attempt.run;
-        if (exchange.isResponseEnded || run.plan.faults().size() > 0 || !instance.registry.isActive(run)) {
+        TrafficProfile traffic = instance.route.naming().getTraffic();
+        if (exchange.isResponseEnded
+                || !instance.registry.isActive(run)
+                || attempt.containsFault()
+                || (run.plan.faults().size() > 0
+                        && (attempt.position.path().isEmpty() || traffic.mayBeFinite(attempt.position.callName())))) {
             return;
         }
         if (run.getIdleTime().compareTo(RUN_OPEN_TIME) < 0 || run.hasOpenStep()) {
@@ -96,7 +104,7 @@ final class StreamFaults extends ConnectionFaults {
                     StandingConnections.QUIET_MS,
                     TimeUnit.MILLISECONDS);
         } else {
-            instance.route.naming().getTraffic().markStanding(attempt.position.callName());
+            traffic.markStanding(attempt.position.callName());
             endAttempt(attempt);
         }
     }

@@ -51,6 +51,11 @@ record TraceContext(TraceFormat format, String traceId, String spanId, String an
                 : new TraceContext(format, formatTaggedId(traceId, instance), spanId, ancestorId, flags);
     }
 
+    /** Returns false if a tracer has dropped the upper 64 bits of the trace id, or set them to zero. */
+    boolean canHoldTag() {
+        return traceId.length() > KEY_LENGTH && !traceId.startsWith("0".repeat(KEY_LENGTH));
+    }
+
     TraceContext removeSpanId() {
         return new TraceContext(format, traceId, "", ancestorId, flags);
     }

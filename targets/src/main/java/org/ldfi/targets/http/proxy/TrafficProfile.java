@@ -12,15 +12,25 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the proxies of all copies have learned about the messages that carry no trace id. Thread-safe. */
 public final class TrafficProfile {
     /** A message that comes again after this time is periodic, and no burst of the start. */
     private static final Duration MIN_REPETITION_TIME = Duration.ofMillis(700);
+    /** Stands for the period of a ping that no idle system has repeated. The usual ones are 5 s and more. */
+    private static final Duration DEFAULT_PING_PERIOD = Duration.ofSeconds(5);
+
+    private static final int MAX_FINITE_CALL_COUNT = 100_000;
 
     private final Set<MessageContent> repeatedContents = ConcurrentHashMap.newKeySet();
     /** The texts that an idle system repeats with varying details. */
     private final Set<String> varyingTexts = ConcurrentHashMap.newKeySet();
+
+    private final Map<String, Set<IdTemplate>> templatesByCall = new ConcurrentHashMap<>();
+    private final Map<String, Duration> periodsByText = new ConcurrentHashMap<>();
+    /** The calls that have had a successful response with an end. */
+    private final Set<String> finiteCalls = ConcurrentHashMap.newKeySet();
 
     private final Set<String> gaps = new ConcurrentSkipListSet<>();
     /** Whether callers keep a call open between requests, for each call that has once stayed open. */
@@ -48,6 +58,16 @@ public final class TrafficProfile {
         return isStandingByCall.containsValue(true);
     }
 
+    void recordFiniteCall(String callName) {
+        if (finiteCalls.size() < MAX_FINITE_CALL_COUNT) {
+            finiteCalls.add(callName);
+        }
+    }
+
+    boolean mayBeFinite(String callName) {
+        return finiteCalls.contains(callName) || finiteCalls.size() >= MAX_FINITE_CALL_COUNT;
+    }
+
     void markStanding(String callName) {
         if (isStandingByCall.putIfAbsent(callName, true) == null) {
             changeListener.accept(callName);
@@ -68,7 +88,51 @@ public final class TrafficProfile {
 
     /** Returns whether a system without requests keeps sending {@code content}. */
     boolean isBackground(MessageContent content) {
-        return varyingTexts.contains(content.text()) || repeatedContents.contains(content);
+        return findBackgroundText(content) != null;
+    }
+
+    /** Returns the text that all messages of the poll {@code content} share, or null if it is no poll. */
+    @Nullable
+    String findBackgroundText(MessageContent content) {
+        return varyingTexts.contains(content.text()) || repeatedContents.contains(content)
+                ? content.text()
+                : findTemplateText(content);
+    }
+
+    /** As {@link #findBackgroundText}, only for the polls with an {@linkplain IdTemplate id}. */
+    @Nullable
+    String findTemplateText(MessageContent content) {
+        return templatesByCall.getOrDefault(content.callName(), Set.of()).stream()
+                .filter(template -> template.matchesSample(content.detail()))
+                .map(template -> content.callName() + " " + template.words())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether all of {@code commands} have proved to be background traffic. */
+    public boolean areBackground(List<IdleCommand> commands) {
+        return commands.stream().map(IdleCommand::content).allMatch(this::isBackground);
+    }
+
+    /** Records that a system without requests has sent {@code text} at {@code times}, which are values of {@link System#nanoTime}. */
+    void learnPeriod(String text, LongSummaryStatistics times) {
+        Duration span = Duration.ofNanos(times.getMax() - times.getMin());
+        if (span.compareTo(MIN_REPETITION_TIME) >= 0) {
+            periodsByText.put(text, span.dividedBy(times.getCount() - 1));
+        }
+    }
+
+    /** Returns the mean time between two idle messages with {@code text}. For a poll, it is zero until it has been measured. */
+    Duration getPeriod(String text, boolean isPoll) {
+        return periodsByText.getOrDefault(text, isPoll ? Duration.ZERO : DEFAULT_PING_PERIOD);
+    }
+
+    /** Records that a proxy had to guess whether {@code crashedInstance} has sent a message. */
+    void recordUnknownSender(String crashedInstance) {
+        gaps.add("after a mid-run crash of " + crashedInstance
+                + ", ldfi could not tell its messages from those of other instances, so it could not enforce the crash."
+                + " Run each instance as a process of its own, on Linux and outside containers, or leave crash-during and"
+                + " crash-mid-response out of --fault-kinds");
     }
 
     /** Marks what repeats among the {@code commands} of a system without requests, and returns the names with a new mark. */
@@ -89,7 +153,35 @@ public final class TrafficProfile {
                 }
             }
         }
+        commands.stream()
+                .filter(command -> !command.content().isOpaque())
+                .collect(Collectors.groupingBy(
+                        (IdleCommand command) -> command.content().callName()))
+                .forEach((callName, group) -> {
+                    if (learnTemplates(callName, group)) {
+                        callNames.add(callName);
+                    }
+                });
         return callNames;
+    }
+
+    /** Learns the ids in those {@code commands} that have come once. Returns whether that makes any of them background traffic. */
+    private boolean learnTemplates(String callName, List<IdleCommand> commands) {
+        Map<String, List<IdleCommand>> commandsBySample = commands.stream()
+                .collect(Collectors.groupingBy(command -> command.content().detail()));
+        commandsBySample.values().removeIf(TrafficProfile::isPeriodic);
+        List<MessageContent> unexplained = commands.stream()
+                .map(IdleCommand::content)
+                .filter(content -> !isBackground(content))
+                .toList();
+        templatesByCall
+                .computeIfAbsent(callName, name -> ConcurrentHashMap.newKeySet())
+                .addAll(IdTemplate.findTemplates(
+                        commandsBySample.keySet(),
+                        samples -> isPeriodic(samples.stream()
+                                .flatMap(sample -> commandsBySample.getOrDefault(sample, List.of()).stream())
+                                .toList())));
+        return unexplained.stream().anyMatch(this::isBackground);
     }
 
     private static boolean isPeriodic(List<IdleCommand> commands) {

@@ -32,6 +32,7 @@ class BackgroundCommandTest {
             RPOP jobs                | RPOP jobs, RPOP jobs=7, RPOP jobs=7   | receive@1 receive@2
             GET last                 | GET last=RUN_ID, GET last=RUN_ID      | receive@1
             GET count=1              | GET count=25                          |
+            DEL pending=0            | DEL pending=0, DEL pending=1          | receive@1
             MULTI, GET flags, EXEC   | MULTI, INCR k, EXEC, MULTI, EXEC      | exec@1 incr@1
             """)
     void otherContentIsAnAttempt(String idleCommands, String runCommands, String expectedNames) throws Exception {

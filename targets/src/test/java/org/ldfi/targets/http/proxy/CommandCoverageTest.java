@@ -132,6 +132,42 @@ class CommandCoverageTest {
     }
 
     @Test
+    void eachPushInAnUnknownProtocolIsAnAttempt() throws Exception {
+        passCommand("follow orders\n", "ok\n");
+        fixture.beginRun();
+
+        passText(handler, caller, "order placed\n");
+        passText(handler, caller, "order paid\n");
+
+        assertAttempts("receive@1", "receive@2");
+    }
+
+    @Test
+    void pushThatFollowsAReplyAfterAPauseIsAnAttempt() throws Exception {
+        fixture.beginRun();
+        passCommand("follow orders\n", "ok\n");
+
+        // The pause is the input.
+        Thread.sleep(150);
+        passText(handler, caller, "order placed\n");
+
+        assertAttempts("receive@1", "db.0.tcp@1");
+    }
+
+    @Test
+    void commandsThatDifferInANumberHaveDifferentValues() throws Exception {
+        fixture.beginRun();
+
+        passCommand(formatResp("INCR", "account:1"), ":1\r\n");
+        passCommand(formatResp("INCR", "account:2"), ":1\r\n");
+
+        assertThat(fixture.endRun().getCalls())
+                .map(call -> call.request().headers())
+                .hasSize(2)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void wordsOfACommandAreItsBody() throws Exception {
         passCommand(CommandNamesTest.POSTGRES_STARTUP, READY);
         passCommand(

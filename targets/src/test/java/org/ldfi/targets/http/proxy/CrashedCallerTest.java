@@ -10,6 +10,7 @@ import static org.ldfi.targets.http.proxy.Sockets.writeText;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,10 +59,81 @@ class CrashedCallerTest {
         assertThat(readHead(billing.acceptCaller())).startsWith("GET /charge");
     }
 
+    @Test
+    void commandThatMayComeFromACrashedInstanceIsAGap() throws Exception {
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        crashInstance(fixture);
+        assertThat(listGaps()).isEmpty();
+
+        passText(database.connectCaller(), database.acceptCaller(), CommandNamesTest.formatResp("SET", "k", "v"));
+
+        assertThat(listGaps()).singleElement().asString().contains("orders.0", "--fault-kinds");
+    }
+
+    @Test
+    void commandAfterTheCrashOfADatabaseIsNoGap() throws Exception {
+        ProxyFixture.Instance cache = fixture.startInstance("cache.0", Protocol.TCP);
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        fixture.beginRun("crash-during:cache.0.tcp.get@1");
+        String command = CommandNamesTest.formatResp("GET", "k");
+        Socket caller = cache.connectCaller();
+        Socket handler = cache.acceptCaller();
+        passText(caller, handler, command);
+        writeText(handler, "$-1\r\n");
+        expectEnd(caller);
+
+        passText(database.connectCaller(), database.acceptCaller(), command);
+
+        assertThat(listGaps()).isEmpty();
+    }
+
+    @Test
+    void blockedCallThatMayComeFromAConsumerIsAGap() throws Exception {
+        fixture.startInstance("queue.0", Protocol.TCP);
+        ProxyFixture.Instance billing = fixture.startInstance("billing.0", Protocol.HTTP);
+
+        writeText(billing.connectCaller(), formatRequest("/charge", crashInstance(fixture)));
+
+        expectEnd(billing.acceptCaller());
+        assertThat(listGaps()).singleElement().asString().contains("orders.0");
+    }
+
+    @Test
+    void crashedInstanceThatPassesOnOnlyAShortTraceIdMakesNoFurtherCall() throws Exception {
+        ProxyFixture.Instance mailer = fixture.startInstance("mailer.0", Protocol.HTTP);
+        Socket crashedCaller = mailer.connectCaller();
+        Socket blockedHandler = mailer.acceptCaller();
+        String call = formatCallWithShortTraceId(crashOwner(crashedCaller));
+
+        writeText(crashedCaller, call);
+
+        assertThat(blockedHandler.getInputStream().read()).isNegative();
+        writeText(mailer.connectCaller(), call);
+        assertThat(readHead(mailer.acceptCaller())).startsWith("GET /send");
+        assertThat(listGaps()).isEmpty();
+    }
+
+    @Test
+    void callWithAShortTraceIdFromAnUnknownProcessIsAGap() throws Exception {
+        ProxyFixture.Instance mailer = fixture.startInstance("mailer.0", Protocol.HTTP);
+
+        writeText(mailer.connectCaller(), formatCallWithShortTraceId(crashInstance(fixture)));
+
+        assertThat(readHead(mailer.acceptCaller())).startsWith("GET /send");
+        assertThat(listGaps()).singleElement().asString().contains("orders.0");
+    }
+
+    private static String formatCallWithShortTraceId(Map<String, String> context) {
+        return formatRequest("/send", Map.of("x-b3-traceid", TraceContext.toKey(context.get("x-b3-traceid"))));
+    }
+
+    private List<String> listGaps() {
+        return fixture.traffic.listGaps(List.of());
+    }
+
     /** Crashes the instance that has opened {@code connection}, and returns the headers that its handler got. */
     private Map<String, String> crashOwner(Socket connection) throws IOException {
-        fixture.registry.setCallerLookup(
-                (instance, serverPort, callerPort, proxyPort) -> callerPort == connection.getLocalPort());
+        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> callerPort == connection.getLocalPort());
         return crashInstance(fixture);
     }
 

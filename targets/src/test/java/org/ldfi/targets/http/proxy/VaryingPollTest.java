@@ -3,6 +3,7 @@ package org.ldfi.targets.http.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -11,7 +12,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.ldfi.ExpectedFailure;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.model.FaultSet;
 
 /** What varies among the polls of an idle system does not make a poll the work of a request, and other words still do. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -53,9 +56,8 @@ class VaryingPollTest {
         assertThat(listAttemptsOfReply("INFO")).isEmpty();
     }
 
-    /** A known issue: BullMQ's start sends such commands after its service is ready. No later run repeats the attempt, which is a gap. */
+    /** BullMQ sends such commands after its service is ready. */
     @Test
-    @ExpectedFailure
     void replyToACommandOfTheStartIsNoAttempt() throws Exception {
         assertThat(listAttemptsOfReply("HSET", "bull:mail:meta", "version", "6"))
                 .isEmpty();
@@ -87,6 +89,51 @@ class VaryingPollTest {
         assertThat(bodies.hasOtherBody("flags.get")).isFalse();
 
         bodies.addBody("flags.get", "{\"dark\":false,\"id\":\"" + generateId() + "\"}", false);
+        assertThat(bodies.hasOtherBody("flags.get")).isTrue();
+    }
+
+    @Test
+    void runBeginsOnlyAfterAPauseInTheCommandsOfANewConnection() throws Exception {
+        fixture.beginRun();
+        fixture.endRun();
+        ProxyFixture.Instance cache = fixture.startInstance("cache.0", Protocol.TCP);
+        long startNanos = System.nanoTime();
+        Sockets.passText(cache.connectCaller(), cache.acceptCaller(), CommandNamesTest.formatResp("INFO"));
+
+        fixture.registry.beginRun(new RunPlan(FaultSet.EMPTY, true));
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .isGreaterThanOrEqualTo(Duration.ofMillis(StandingConnections.QUIET_MS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "qhzkwpxm vtrnugly mwsoikje",
+                "QHZKWPXM VTRNUGLY MWSOIKJE",
+                "k3j9x0qa 7hzm2wp",
+                "qH_kW-xm vTr9uGly MwsoiKje"
+            })
+    void commandWithAShortIdIsAnAttemptOnlyIfItsPrefixOrLengthDiffers(String idleIds) throws Exception {
+        assertThat(BackgroundCommandTest.listAttempts(
+                        fixture,
+                        "SET lock_" + idleIds.replace(" ", " 1, SET lock_") + " 1",
+                        "SET lock_zyxwvuts 1, SET cart_zyxwvuts 1, SET lock_jobs 1"))
+                .map(call -> call.request().body().toStringUtf8())
+                .containsExactly("cache.0.tcp.set SET cart zyxwvuts", "cache.0.tcp.set SET lock jobs");
+    }
+
+    @Test
+    void bodyWithAShortIdIsAGapOnlyIfItsWordsDiffer() {
+        BackgroundBodies bodies = fixture.traffic.bodies;
+        bodies.addBody("flags.get", "theme=light&id=zyxwvuts", false);
+        for (String id : List.of("qhzkwpxm", "vtrnugly", "mwsoikje")) {
+            bodies.addBody("flags.get", "theme=light&id=" + id, true);
+        }
+        assertThat(bodies.hasOtherBody("flags.get")).isFalse();
+
+        bodies.addBody("flags.get", "theme=black&id=zyxwvuts", false);
+
         assertThat(bodies.hasOtherBody("flags.get")).isTrue();
     }
 
