@@ -208,7 +208,7 @@ final class RunExecutor {
                     .orElse(null);
             if (call != null) {
                 LateCall lateCall = new LateCall(
-                        run.getId(), trial.experiment().faults(), call.callName(), call.instance(), delay, true);
+                        run.getId(), trial.experiment().faults(), call.callName(), call.instance(), delay);
                 // A message that is named after its instance carries no trace id, and may be a poll.
                 if (call.callName().startsWith(call.instance() + ".")) {
                     copy.getRegistry().removeRun(run);

@@ -7,7 +7,6 @@ import org.ldfi.model.FaultSet;
  * A call that arrived after its run had been removed. The proxy rejected it.
  *
  * @param delay the time since the last event of the run
- * @param wasRunIdle false if the run was removed while work was pending, so that further calls were to be expected
  */
 public record LateCall(
-        String runId, FaultSet faults, String callName, String instance, Duration delay, boolean wasRunIdle) {}
+        String runId, FaultSet faults, String callName, String instance, Duration delay) {}

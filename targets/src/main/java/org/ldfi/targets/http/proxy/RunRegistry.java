@@ -62,7 +62,6 @@ public final class RunRegistry {
             String id,
             FaultSet faults,
             long lastEventNanos,
-            boolean wasIdle,
             Map<String, Boolean> isEndedByParentId,
             Set<String> crashedInstances) {}
 
@@ -129,7 +128,6 @@ public final class RunRegistry {
                         run.getId(),
                         run.plan.faults(),
                         run.getLastEventNanos(),
-                        run.isIdle(),
                         run.classifyParents(),
                         run.listCrashedInstances());
                 rememberTrace(removedRuns, key, removed);
@@ -360,7 +358,7 @@ public final class RunRegistry {
                 if (lateCalls.size() < MAX_LATE_CALL_COUNT) {
                     Duration delay = Duration.ofNanos(System.nanoTime() - run.lastEventNanos());
                     lateCalls.add(new LateCall(
-                            run.id(), run.faults(), callName.get(), route.instance(), delay, run.wasIdle()));
+                            run.id(), run.faults(), callName.get(), route.instance(), delay));
                 }
                 return Decision.REJECT;
             }
