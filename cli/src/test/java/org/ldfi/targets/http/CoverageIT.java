@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -66,23 +62,6 @@ class CoverageIT {
     @Test
     void callbackOffersNoCrashOfTheEntryService() throws IOException {
         runCampaign("callback", REQUEST, "crash,crash-during").assertExitCode(ExitCode.OK);
-    }
-
-    @Test
-    void connectionBelongsToTheProcessThatHoldsItsSocket() throws IOException {
-        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                Socket caller = new Socket(server.getInetAddress(), server.getLocalPort())) {
-            int port = server.getLocalPort();
-            assertThat(OutsideResources.isConnectionOwner(List.of(), port, caller.getLocalPort(), port))
-                    .isNull();
-            // The kernel may skip a row of its table while other sockets close.
-            Awaitility.await()
-                    .atMost(FakeServices.LONG_TIMEOUT)
-                    .until(
-                            () -> OutsideResources.isConnectionOwner(
-                                    List.of(ProcessHandle.current()), port, caller.getLocalPort(), port),
-                            Boolean.TRUE::equals);
-        }
     }
 
     private List<String> listFaultSets() {

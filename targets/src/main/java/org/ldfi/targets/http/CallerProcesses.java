@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +14,9 @@ import org.ldfi.targets.http.OutsideResources.TcpSocket;
 
 /** Finds, in Linux's {@code /proc}, the instance of one copy that has opened a connection to a proxy. Thread-safe. */
 final class CallerProcesses {
+    /** The kernel may skip a row of its table while other sockets close. */
+    private static final int MAX_READ_COUNT = 4;
+
     private final Map<String, Integer> portsByInstance;
     /** The visible processes that listen on the ports of instances, with those instances; null before the first search. */
     private @Nullable Map<ProcessHandle, Set<String>> instancesByServer;
@@ -34,12 +38,16 @@ final class CallerProcesses {
             if (process == null && hasSharedServer(instance)) {
                 return null;
             }
-            List<TcpSocket> sockets = OutsideResources.listSockets();
-            Set<String> callerSockets = sockets.stream()
-                    .filter(socket -> socket.localPort() == callerPort && socket.remotePort() == proxyPort)
-                    .map(TcpSocket::name)
-                    .filter(name -> !name.equals(OutsideResources.CLOSED_SOCKET))
-                    .collect(Collectors.toSet());
+            List<TcpSocket> sockets = List.of();
+            Set<String> callerSockets = new HashSet<>();
+            for (int readCount = 0; readCount < MAX_READ_COUNT && callerSockets.isEmpty(); readCount++) {
+                sockets = OutsideResources.listSockets();
+                sockets.stream()
+                        .filter(socket -> socket.localPort() == callerPort && socket.remotePort() == proxyPort)
+                        .map(TcpSocket::name)
+                        .filter(name -> !name.equals(OutsideResources.CLOSED_SOCKET))
+                        .forEach(callerSockets::add);
+            }
             if (callerSockets.isEmpty()) {
                 return null;
             }

@@ -207,8 +207,8 @@ final class RunExecutor {
                     .findFirst()
                     .orElse(null);
             if (call != null) {
-                LateCall lateCall = new LateCall(
-                        run.getId(), trial.experiment().faults(), call.callName(), call.instance(), delay);
+                LateCall lateCall =
+                        new LateCall(run.getId(), trial.experiment().faults(), call.callName(), call.instance(), delay);
                 // A message that is named after its instance carries no trace id, and may be a poll.
                 if (call.callName().startsWith(call.instance() + ".")) {
                     copy.getRegistry().removeRun(run);

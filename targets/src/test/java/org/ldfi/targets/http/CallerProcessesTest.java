@@ -27,6 +27,8 @@ class CallerProcessesTest {
                     .isTrue();
             assertThat(separate.isCaller("db.0", caller.getLocalPort(), port, Map.of()))
                     .isFalse();
+            assertThat(new CallerProcesses(Map.of("db.0", 0)).isCaller("db.0", caller.getLocalPort(), port, Map.of()))
+                    .isNull();
             assertThat(shared.isCaller("orders.0", caller.getLocalPort(), port, Map.of()))
                     .isNull();
         }

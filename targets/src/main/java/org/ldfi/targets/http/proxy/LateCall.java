@@ -8,5 +8,4 @@ import org.ldfi.model.FaultSet;
  *
  * @param delay the time since the last event of the run
  */
-public record LateCall(
-        String runId, FaultSet faults, String callName, String instance, Duration delay) {}
+public record LateCall(String runId, FaultSet faults, String callName, String instance, Duration delay) {}

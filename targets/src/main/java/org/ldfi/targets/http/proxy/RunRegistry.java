@@ -357,8 +357,7 @@ public final class RunRegistry {
             if (run != null) {
                 if (lateCalls.size() < MAX_LATE_CALL_COUNT) {
                     Duration delay = Duration.ofNanos(System.nanoTime() - run.lastEventNanos());
-                    lateCalls.add(new LateCall(
-                            run.id(), run.faults(), callName.get(), route.instance(), delay));
+                    lateCalls.add(new LateCall(run.id(), run.faults(), callName.get(), route.instance(), delay));
                 }
                 return Decision.REJECT;
             }

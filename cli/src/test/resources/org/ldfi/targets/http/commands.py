@@ -1,0 +1,59 @@
+"""An HTTP service that sends commands to Redis. Its argument names the variant."""
+import itertools
+import os
+import random
+import socket
+import string
+import sys
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+VARIANT = sys.argv[1]
+POLL_PERIOD_SECONDS = 0.9
+request_indexes = itertools.count()
+
+
+def send_command(*arguments: str) -> bool:
+    """Returns whether a reply has arrived."""
+    host, port = os.environ["CACHE_0_ADDRESS"].split(":")
+    text = f"*{len(arguments)}\r\n" + "".join(f"${len(argument)}\r\n{argument}\r\n" for argument in arguments)
+    try:
+        with socket.create_connection((host, int(port))) as connection:
+            connection.sendall(text.encode())
+            return bool(connection.recv(100))
+    except OSError:
+        return False
+
+
+def send_polls() -> None:
+    while True:
+        time.sleep(POLL_PERIOD_SECONDS)
+        if VARIANT == "polled":
+            send_command("GET", "flags")
+        elif VARIANT == "token":
+            send_command("SET", "leader", "".join(random.choices(string.ascii_lowercase, k=8)))
+
+
+def serve_page() -> bool:
+    """Returns whether the request has succeeded. Only the variant `token` tolerates the failure of every command."""
+    if VARIANT == "ping":
+        return send_command("PING")
+    if VARIANT == "polled":
+        return send_command("GET", "flags")
+    if VARIANT == "race":
+        keys = sorted(["account:1", "account:2"], reverse=next(request_indexes) % 2 == 1)
+        return {key: send_command("INCR", key) for key in keys}["account:2"]
+    send_command("GET", "banner")
+    return True
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.send_response(200 if serve_page() else 500)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+
+
+threading.Thread(target=send_polls, daemon=True).start()
+HTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler).serve_forever()
