@@ -11,6 +11,7 @@ The default is reversed: a message is an attempt unless it is a handshake, the i
 coverage gap, which makes the verdict `incomplete`. [docs/proxy.md](../docs/proxy.md) has the rules. These choices were made by reasoning:
 
 - **Pings count as handshakes.** Pools send them after an idle time, so they would be attempts of some runs only, and a correct system would be flaky. `hang` still meets them.
+  Those that come with every run of a request are [attempts](bugs/request-message-resembles-ping-or-poll.md).
 - **Commands get a digest of their words only once two runs have swapped them.** Otherwise random keys would change the name in every run.
 - **Content is compared exactly, unless it varies in the idle system.** 0.3.0 compared words of four letters or more, so a poll of `GET a` hid every `GET` of a short key,
   and a polling transaction hid every `COMMIT`.

@@ -1,0 +1,8 @@
+# A second push on an opaque connection got no fault
+
+- **Found by:** a model that read the code.
+- **Symptom:** Two pushes in one run were one attempt.
+- **Cause:** All later bytes counted as the rest of the first message.
+- **Fix:** Bytes begin an attempt after a push that did not fill the receive buffer, or after a pause of 100 ms.
+- **Test:** `CommandCoverageTest`.
+- **Cost and limits:** Pushes that share a packet only sometimes can be flaky. A push within 100 ms of a reply cannot be told from its rest.

@@ -1,0 +1,8 @@
+# A poll with a short or one-case id prevented a verdict
+
+- **Found by:** a model that read the code.
+- **Symptom:** The poll was never recognized as background traffic.
+- **Cause:** The letters of such an id counted as a word.
+- **Fix:** `IdTemplate` takes a token for an id if it never repeats in three idle messages that are otherwise equal. The text around it and its length must still match.
+- **Test:** `VaryingPollTest`, `CommandCampaignIT`.
+- **Cost and limits:** An idle watch lasts up to twice as long while unknown commands arrive. Ids of under 5 characters are not recognized.
