@@ -195,8 +195,11 @@ final class CommandNames {
             }
             // COM_INIT_DB, COM_CHANGE_USER, COM_SET_OPTION and COM_RESET_CONNECTION.
             case 0x02, 0x11, 0x1b, 0x1f -> {
-                poolCommand = hasCommand ? null : new Command(SETUP, "");
-                yield hasCommand ? new Command("session", "") : null;
+                if (hasCommand) {
+                    yield new Command("session", "");
+                }
+                poolCommand = new Command(SETUP, "");
+                yield null;
             }
             case 0x03 -> {
                 // COM_QUERY may start with an empty list of attributes.

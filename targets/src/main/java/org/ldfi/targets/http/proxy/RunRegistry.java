@@ -466,8 +466,8 @@ public final class RunRegistry {
 
     /** Returns whether {@code instance} has opened the connection or stream {@code caller}, or null if that is unknown. */
     private @Nullable Boolean isCaller(String instance, Channel caller) {
-        return caller.remoteAddress() instanceof InetSocketAddress source
-                        && caller.localAddress() instanceof InetSocketAddress destination
+        return (caller.remoteAddress() instanceof InetSocketAddress source
+                        && caller.localAddress() instanceof InetSocketAddress destination)
                 ? callerLookup.isCaller(instance, source.getPort(), destination.getPort())
                 : null;
     }
