@@ -1,5 +1,6 @@
 package org.ldfi.lineage;
 
+import org.ldfi.model.SpanKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -53,7 +54,7 @@ public final class EvidenceChecker {
         } else {
             String reason = getReason(evidence).isEmpty() ? root.getResult() : getReason(evidence);
             judgement = createJudgement(
-                    addRequestStep(findViolationCause(evidence, root, reason), evidence), reason, tree, evidence);
+                    addEntryEndpoint(findViolationCause(evidence, root, reason), evidence, root), reason, tree, evidence);
         }
         return new CheckedEvidence(judgement, root);
     }
@@ -123,17 +124,30 @@ public final class EvidenceChecker {
             return cause.refine(cause.service(), cause.subject(), describeEffect(reason));
         }
         String prefix = origin.mechanism() + FailurePath.EFFECT_SEPARATOR;
-        return cause.refine(new Cause(cause.kind(), origin.service(), origin.subject(), prefix + removeNumbers(reason)))
+        // Each refinement leaves the id of an earlier release.
+        return cause.refine(new Cause(
+                        cause.kind(),
+                        origin.service(),
+                        SpanNames.maskUrlIds(origin.subject()),
+                        SpanNames.maskUrlIds(origin.mechanism()) + FailurePath.EFFECT_SEPARATOR + removeNumbers(reason)))
                 .refine(origin.service(), origin.subject(), prefix + describeEffect(reason))
                 .refineEndpoint(Objects.requireNonNull(origin.endpoint()));
     }
 
-    /** The root of real services stands for the handlers of all steps of the request, so a later step's number names its endpoint. */
-    private static Cause addRequestStep(Cause cause, Evidence evidence) {
+    /**
+     * The root of real services stands for the handlers of all steps of the request. So a later step's number names its endpoint, and so
+     * does its input, which holds the request's attributes that select a path.
+     */
+    private static Cause addEntryEndpoint(Cause cause, Evidence evidence, TraceNode root) {
+        if (evidence.notes() == null || !"".equals(cause.endpoint())) {
+            return cause;
+        }
         Matcher step = LATER_STEP.matcher(getReason(evidence));
-        return evidence.notes() != null && "".equals(cause.endpoint()) && step.find()
-                ? cause.refineEndpoint(step.group(1))
-                : cause;
+        String stepName = step.find() ? step.group(1) : "";
+        Cause refined = cause.refineEndpoint(stepName);
+        return root.getKind() instanceof SpanKind.Internal internal && internal.input() != null
+                ? refined.refineEndpoint((stepName + " " + internal.input()).strip())
+                : refined;
     }
 
     /** Returns {@code reason} without its numbers, but for a status below 400, which is a wrong answer and not an error. */

@@ -12,7 +12,7 @@ public final class SpanNames {
     private static final Pattern ID_SEGMENT =
             Pattern.compile("(?<=\\.)(?:[0-9]+|(?=[^.=]*[0-9]{2})[^.=]{4,})(?=\\.|$)|(?<==)[^.]*[0-9][^.]*");
 
-    /** A segment such as {@code h264}. In a URL it is probably an id, and in a name that a program chose it is not. */
+    /** A segment such as {@code h264}. It may be an id, but two defects must not share a cause. */
     private static final Pattern NUMBERED_WORD = Pattern.compile("[A-Za-z]+[0-9]+[A-Za-z]*");
 
     /** What the proxies add to the names of racing calls. Whether a campaign sees the race must not change the id of a cause. */
@@ -29,15 +29,16 @@ public final class SpanNames {
         if (rpc.endpoint() != null) {
             return getCallName(rpcName);
         }
-        boolean mayBeUrl = rpc.input() == null && rpc.timeoutMs() == SpanKind.Rpc.NOT_REPORTED;
-        return mayBeUrl
-                ? maskUrlIds(rpcName)
-                : ID_SEGMENT
-                        .matcher(removeFields(rpcName))
-                        .replaceAll(
-                                match -> NUMBERED_WORD.matcher(match.group()).matches() ? "$0" : "_");
+        return maskIds(rpcName);
     }
 
+    /** Returns the name of the call of the attempt {@code rpcName} with {@code _} for each id. */
+    public static String maskIds(String rpcName) {
+        String name = removeFields(rpcName);
+        return ID_SEGMENT.matcher(name).replaceAll(match -> NUMBERED_WORD.matcher(match.group()).matches() ? "$0" : "_");
+    }
+
+    /** As {@link #maskIds(String)} in release 0.3.0, which also took each numbered word for an id. */
     public static String maskUrlIds(String rpcName) {
         return ID_SEGMENT.matcher(removeFields(rpcName)).replaceAll("_");
     }

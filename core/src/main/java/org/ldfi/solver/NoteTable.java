@@ -22,6 +22,7 @@ final class NoteTable {
     private final SortedSet<String> remarks = new TreeSet<>();
     private final Map<String, String> reasonsByService = new TreeMap<>();
     private final Set<String> testedServices = new HashSet<>();
+    private final AliasCheck aliases = new AliasCheck();
     private int smallestFlakySize = Integer.MAX_VALUE;
 
     /** Records the notes of a result, if it has any. */
@@ -33,7 +34,9 @@ final class NoteTable {
 
         experiment.faults().faults().forEach(fault -> testedServices.add(fault.getRealService()));
         for (RunNotes.Remark remark : notes.remarks()) {
-            if (remark.untestedService().isEmpty()) {
+            if (AliasCheck.isInternalRemark(remark)) {
+                aliases.addRemark(remark).forEach(text -> remarks.add(RunNotes.GAP_PREFIX + text));
+            } else if (remark.untestedService().isEmpty()) {
                 remarks.add(remark.text());
             } else {
                 reasonsByService.putIfAbsent(remark.untestedService(), remark.text());

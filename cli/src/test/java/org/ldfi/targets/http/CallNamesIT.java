@@ -1,5 +1,11 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Request;
+import org.ldfi.model.CampaignContext;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Random;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.targets.http.FakeServices.LONG_TIMEOUT;
 
@@ -16,7 +22,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.RunNotes;
@@ -32,6 +37,29 @@ class CallNamesIT extends HttpTargetTestBase {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final AtomicInteger callCount = new AtomicInteger();
     private final AtomicBoolean swapsCalls = new AtomicBoolean(true);
+
+    private static final class CampaignLog implements CampaignContext {
+        final List<String> restartReasons = new CopyOnWriteArrayList<>();
+        private final List<String> discoveries = new CopyOnWriteArrayList<>();
+
+        @Override
+        public List<Request> listRequests() { return List.of(); }
+
+        @Override
+        public List<String> listDiscoveries(int startIndex) { return discoveries.stream().skip(startIndex).toList(); }
+
+        @Override
+        public void addDiscovery(String text) { discoveries.add(text); }
+
+        @Override
+        public void addFailure(String text, Experiment experiment) { addDiscovery(text); }
+
+        @Override
+        public void restartSearch(String text, String reason) { addDiscovery(text); restartReasons.add(reason); }
+
+        @Override
+        public void requireOneMachine() {}
+    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -122,28 +150,86 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
-    @ExpectedFailure
     void sequentialCallsKeepTheirNumbersIfOnlyAHeaderSwapsItsValues() throws Exception {
-        AtomicInteger requestCount = new AtomicInteger();
-        services.addService("entry", "", call -> {
-            int keyIndex = requestCount.getAndIncrement() % 2;
-            int firstStatus = sendCall(call, services.resolveTarget("a/x"), "key" + keyIndex, "");
-            sendCall(call, services.resolveTarget("a/x"), "key" + (1 - keyIndex), "");
-            return firstStatus;
-        });
-        services.addService("a", "", call -> 200);
+        addCallsWithSwappingKeys(false);
+        TargetFactory factory = createFactory();
 
-        assertThat(listErrorFaults(runExperiment(createFactory()))).contains("error:a.post.x@1");
+        assertThat(listErrorFaults(runExperiment(factory))).contains("error:a.post.x@1");
+        assertThat(judgeFaults(factory, "error:a.post.x@1")).isEqualTo(Outcome.VIOLATION);
+        assertThat(judgeFaults(factory, "error:a.post.x@2")).isEqualTo(Outcome.PASS);
     }
 
     @Test
-    void aFaultWithTheCommonNameOfRacingCallsFiresAndLeavesAGap() throws Exception {
-        addSwappingCalls("a/x", "bytes=INDEX", "");
+    void aSwappedHeaderEntersTheNamesOnceTheOutcomeDependsOnIt() throws Exception {
+        addCallsWithSwappingKeys(true);
+        TargetFactory factory = services.createFactory("path: /", "");
+        runExperiment(factory, "error:a.post.x@1");
 
-        Evidence evidence = runExperiment(createFactory(), "error:a.post.x@2");
+        List<String> faults = listErrorFaults(runExperiment(factory));
+
+        assertThat(faults).hasSize(2).allMatch(fault -> fault.contains(".-header-x-key="));
+        assertThat(List.of(judgeFaults(factory, faults.get(0)), judgeFaults(factory, faults.get(1))))
+                .containsExactlyInAnyOrder(Outcome.PASS, Outcome.VIOLATION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFindingReplaysIfSeveralCallsDifferOnlyInAChangedValue(int requiredIndex) throws Exception {
+        services.addService("entry", "", call -> List.of(
+                        services.forwardCall(call, "a/days/20010210"), services.forwardCall(call, "a/days/20010211"))
+                .get(requiredIndex));
+        services.addService("a", "", call -> 200);
+
+        assertThat(judgeFaults(createFactory(), "error:a.post.days.20010203@1")).isEqualTo(Outcome.VIOLATION);
+    }
+
+    @Test
+    void twoFaultsWithChangedValuesMeetTwoCalls() throws Exception {
+        services.addService("entry", "", call -> Math.min(
+                        services.forwardCall(call, "a/days/20010210"), services.forwardCall(call, "a/days/20010211")));
+        services.addService("a", "", call -> 200);
+
+        assertThat(judgeFaults(createFactory(), "error:a.post.days.20010203@1", "error:a.post.days.20010204@1"))
+                .isEqualTo(Outcome.VIOLATION);
+    }
+
+    @Test
+    void callsThatDifferInACredentialKeepTwoNamesAndTheirFormerOnes() throws Exception {
+        services.addService("entry", "", call -> {
+            services.forwardCall(call, "a/x?token=Leaked1");
+            return services.forwardCall(call, "a/x?token=Leaked2");
+        });
+        services.addService("a", "", call -> 200);
+        List<String> faults = listErrorFaults(runExperiment(createFactory()));
+        TargetFactory factory = createFactory();
+
+        assertThat(faults).hasSize(2).allMatch(fault -> fault.endsWith("@1") && !fault.contains("Leaked"));
+        assertThat(List.of(judgeFaults(factory, faults.get(0)), judgeFaults(factory, faults.get(1))))
+                .containsExactlyInAnyOrder(Outcome.PASS, Outcome.VIOLATION);
+        assertThat(judgeFaults(factory, "error:a.post.x.token=Leaked1@1")).isEqualTo(Outcome.PASS);
+        assertThat(judgeFaults(factory, "error:a.post.x.token=Leaked2@1")).isEqualTo(Outcome.VIOLATION);
+    }
+
+    @Test
+    void aFaultWithTheCommonNameOfRacingCallsFiresAndRestartsTheSearch() throws Exception {
+        addSwappingCalls("a/x", "bytes=INDEX", "");
+        CampaignLog log = new CampaignLog();
+
+        Evidence evidence = runExperiment(createFactory(log), "error:a.post.x@2");
 
         assertThat(listAttempts(evidence)).contains("a.post.x@2=503");
-        assertThat(evidence.notes().remarks()).anyMatch(CallNamesIT::isGap);
+        assertThat(log.restartReasons).anyMatch(reason -> reason.contains("the name a.post.x "));
+    }
+
+    @Test
+    void aWorkerThatSawNoRaceGivesTheNamesOfOneThatDid() throws Exception {
+        addSwappingCalls("a/x", "bytes=INDEX", "");
+        CampaignLog log = new CampaignLog();
+        List<String> faults = listErrorFaults(runExperiment(createFactory(log)));
+        swapsCalls.set(false);
+
+        assertThat(listErrorFaults(runExperiment(createFactory(log)))).isEqualTo(faults);
+        assertThat(log.restartReasons).isEmpty();
     }
 
     @Test
@@ -208,15 +294,33 @@ class CallNamesIT extends HttpTargetTestBase {
         services.addService("a", "", call -> 200);
     }
 
+    /** The entry service makes two calls with the keys 0 and 1 in a random order. It needs that with key 0, or else the first. */
+    private void addCallsWithSwappingKeys(boolean needsKey) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        Random random = new Random(1);
+        services.addService("entry", "", call -> {
+            int requestIndex = requestCount.getAndIncrement();
+            int firstKey = requestIndex < 4 ? requestIndex % 2 : random.nextInt(2);
+            int firstStatus = sendCall(call, services.resolveTarget("a/x"), "X-Key", "key" + firstKey, "");
+            int secondStatus = sendCall(call, services.resolveTarget("a/x"), "X-Key", "key" + (1 - firstKey), "");
+            return needsKey && firstKey == 1 ? secondStatus : firstStatus;
+        });
+        services.addService("a", "", call -> 200);
+    }
+
     private String fillTemplate(String template, int index) {
         return template.replace("INDEX", Integer.toString(index))
                 .replace("COUNT", Integer.toString(callCount.incrementAndGet()));
     }
 
     private int sendCall(Call parent, URI uri, String range, String body) throws Exception {
+        return sendCall(parent, uri, "Range", range, body);
+    }
+
+    private int sendCall(Call parent, URI uri, String headerName, String headerValue, String body) throws Exception {
         HttpRequest request = HttpRequest.newBuilder(uri)
                 .timeout(LONG_TIMEOUT)
-                .header("Range", range)
+                .header(headerName, headerValue)
                 .header("Traceparent", parent.headers().get("Traceparent").get(0))
                 .POST(HttpRequest.BodyPublishers.ofString(body))
                 .build();
@@ -225,6 +329,12 @@ class CallNamesIT extends HttpTargetTestBase {
 
     private TargetFactory createFactory() {
         return services.createFactory("path: /", "repeats: 1");
+    }
+
+    private TargetFactory createFactory(CampaignLog log) {
+        TargetFactory factory = createFactory();
+        factory.joinCampaign(log);
+        return factory;
     }
 
     private static Outcome judgeFaults(TargetFactory factory, String... faults) throws Exception {

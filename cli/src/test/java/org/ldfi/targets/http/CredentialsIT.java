@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,10 +23,10 @@ class CredentialsIT {
     Path directory;
 
     @Test
-    void onlyTheNameOfACallShowsItsCredentialsAndItsFindingReplays() throws IOException {
+    void noCredentialIsStoredOrPrintedAndTheFindingReplays() throws IOException {
         Path output = directory.resolve("out");
 
-        assertThat(collectTexts(output).replaceAll("store\\.get\\.stock\\.[\\w.=\\\\-]+", ""))
+        assertThat(collectTexts(output))
                 .doesNotContain("Leaked");
 
         assertThat(runLdfi("fault-sets", output).out().lines())
@@ -40,14 +39,6 @@ class CredentialsIT {
                 .at("/findings/0/id")
                 .asString();
         runLdfi("replay", output, findingId).assertExitCode(ExitCode.OK);
-    }
-
-    @Test
-    @ExpectedFailure
-    void noCredentialIsStoredOrPrinted() throws IOException {
-        assertThat(collectTexts(directory.resolve("out")).contains("Leaked"))
-                .as("a credential is shown")
-                .isFalse();
     }
 
     /** Runs a campaign, and returns all that it prints and stores. */

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.solver.AliasCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,12 @@ record CallAlias(String path, String localPath) {
     /** Returns {@code attempt}, or a path that ends with one, without its number. */
     static String removeNumber(String attempt) {
         return attempt.replaceFirst("@[0-9]+$", "");
+    }
+
+    /** Returns whether two of {@code faults} would be on one attempt. */
+    boolean mergesFaults(FaultSet faults) {
+        List<String> locations = faults.faults().stream().map(Fault::getLocation).distinct().toList();
+        return locations.stream().map(location -> replacePrefix(location, path, localPath)).distinct().count() < locations.size();
     }
 
     Experiment resolveExperiment(Experiment experiment) {
@@ -82,8 +89,12 @@ record CallAlias(String path, String localPath) {
                         exchange.result(),
                         exchange.responseBody()))
                 .toList();
+        List<RunNotes.Remark> remarks = new ArrayList<>(notes.remarks());
+        if (!CredentialDigests.matchesPlainName(getCallName(localPath), getCallName(path))) {
+            remarks.add(AliasCheck.createAliasRemark(getCallName(path), getCallName(localPath)));
+        }
         return new RunNotes(
-                notes.remarks(), mapLocations(notes.otherPoints(), this::restorePath), notes.flakiness(), exchanges);
+                remarks, mapLocations(notes.otherPoints(), this::restorePath), notes.flakiness(), exchanges);
     }
 
     /** The other attempts of the call get the alias too, unless it is the common name of racing calls. */
@@ -96,6 +107,10 @@ record CallAlias(String path, String localPath) {
         return location.startsWith(localCallPath + "@")
                 ? callPath + location.substring(localCallPath.length())
                 : location;
+    }
+
+    private static String getCallName(String attemptPath) {
+        return removeNumber(attemptPath.substring(attemptPath.lastIndexOf('/') + 1));
     }
 
     private static String replacePrefix(String location, String oldPath, String newPath) {

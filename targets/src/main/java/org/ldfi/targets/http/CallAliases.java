@@ -1,10 +1,13 @@
 package org.ldfi.targets.http;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -14,21 +17,56 @@ import org.ldfi.model.Fault;
  * replayed finding may have seen another value in a name, such as a host name, a port or a date. Thread-safe.
  */
 final class CallAliases {
+    /** Each candidate of a tie costs an experiment. */
+    private static final int MAX_CANDIDATE_COUNT = 32;
+
     /** An alias holds for one experiment, since other faults may cause a call of that very name. The resolved one may have the next. */
-    private final Map<Experiment, CallAlias> aliasesByExperiment = new HashMap<>();
+    private final Map<Experiment, Candidates> candidatesByExperiment = new HashMap<>();
+
+    /**
+     * The aliases that one attempt may have, of which the first is in use.
+     *
+     * @param isTie whether there were several. A failure under one of them is real, but a pass says nothing about the attempt
+     */
+    private record Candidates(Deque<CallAlias> aliases, boolean isTie) {}
 
     /** Returns {@code experiment} with the local names of its attempts. */
     synchronized Experiment resolveExperiment(Experiment experiment) {
-        CallAlias alias = aliasesByExperiment.get(experiment);
+        CallAlias alias = findAlias(experiment);
         return alias == null ? experiment : resolveExperiment(alias.resolveExperiment(experiment));
     }
 
-    /** Returns {@code evidence} of the resolved {@code experiment} with the names that its faults use. */
-    synchronized Evidence restoreNames(Experiment experiment, Evidence evidence) {
-        CallAlias alias = aliasesByExperiment.get(experiment);
+    /**
+     * Returns the {@code evidence} of {@code localExperiment} with the names that the faults of {@code experiment} use, or null if
+     * {@code experiment} must run again with other aliases.
+     */
+    synchronized @Nullable Evidence acceptEvidence(Experiment experiment, Experiment localExperiment, Evidence evidence) {
+        boolean isFailure = Boolean.FALSE.equals(evidence.passed())
+                && Objects.requireNonNull(evidence.notes()).flakiness() == null;
+        return resolveExperiment(experiment).equals(localExperiment) && (isFailure || !rejectCandidate(experiment))
+                ? restoreNames(experiment, evidence)
+                : null;
+    }
+
+    private Evidence restoreNames(Experiment experiment, Evidence evidence) {
+        CallAlias alias = findAlias(experiment);
         return alias == null
                 ? evidence
                 : alias.restoreName(restoreNames(alias.resolveExperiment(experiment), evidence));
+    }
+
+    /** Drops the last alias of {@code experiment} that was chosen in a tie, and returns whether there was one. */
+    private boolean rejectCandidate(Experiment experiment) {
+        Candidates candidates = candidatesByExperiment.get(experiment);
+        return candidates != null
+                && !candidates.aliases().isEmpty()
+                && (rejectCandidate(candidates.aliases().element().resolveExperiment(experiment))
+                        || (candidates.isTie() && candidates.aliases().poll() != null));
+    }
+
+    private @Nullable CallAlias findAlias(Experiment experiment) {
+        Candidates candidates = candidatesByExperiment.get(experiment);
+        return candidates == null ? null : candidates.aliases().peek();
     }
 
     /**
@@ -43,28 +81,33 @@ final class CallAliases {
             if (callsByRun.stream()
                     .flatMap(List::stream)
                     .noneMatch(call -> call.callName().equals(name))) {
-                Optional<String> localAttempt = findLocalAttempt(trial.bed(), attempt, callsByRun);
-                if (localAttempt.isPresent()) {
-                    addAlias(trial.experiment(), new CallAlias(prefix + attempt, prefix + localAttempt.get()));
-                }
+                addCandidates(trial.experiment(), prefix, attempt, listLocalAttempts(trial.bed(), attempt, callsByRun));
                 return;
             }
             prefix += attempt + "/";
         }
     }
 
-    /** Adds {@code alias}, unless it closes a cycle. */
-    private synchronized void addAlias(Experiment experiment, CallAlias alias) {
-        if (!resolveExperiment(alias.resolveExperiment(experiment)).equals(experiment)) {
-            aliasesByExperiment.putIfAbsent(experiment, alias);
+    /** Adds an alias for each of {@code localAttempts}, unless it closes a cycle or makes two faults one. */
+    private synchronized void addCandidates(
+            Experiment experiment, String prefix, String attempt, List<String> localAttempts) {
+        List<CallAlias> aliases = localAttempts.stream()
+                .map(localAttempt -> new CallAlias(prefix + attempt, prefix + localAttempt))
+                .filter(alias -> !alias.mergesFaults(experiment.faults())
+                        && !resolveExperiment(alias.resolveExperiment(experiment)).equals(experiment))
+                .limit(MAX_CANDIDATE_COUNT)
+                .toList();
+        if (!aliases.isEmpty()) {
+            candidatesByExperiment.putIfAbsent(
+                    experiment, new Candidates(new ArrayDeque<>(aliases), localAttempts.size() > 1));
         }
     }
 
-    private static Optional<String> findLocalAttempt(TestBed bed, String attempt, List<List<Call>> callsByRun) {
+    private static List<String> listLocalAttempts(TestBed bed, String attempt, List<List<Call>> callsByRun) {
         String name = CallAlias.removeNumber(attempt);
         for (List<Call> calls : callsByRun) {
             if (bed.names.adoptBodyDigest(name, calls)) {
-                return Optional.empty();
+                return List.of();
             }
             // Before racing calls are told apart, they are numbered in their order of arrival.
             List<Call> racingCalls = calls.stream()
@@ -73,14 +116,18 @@ final class CallAliases {
             for (int index = 0; index < racingCalls.size(); index++) {
                 if (attempt.equals(name + "@" + (index + 1))) {
                     bed.names.recordAmbiguousFault(name);
-                    return Optional.of(racingCalls.get(index).getName());
+                    return List.of(racingCalls.get(index).getName());
                 }
             }
         }
-        Optional<String> localName = bed.names.findLocalName(name, callsByRun);
-        localName.ifPresent(otherName -> bed.notices.add("the faults of " + name + " were injected into " + otherName
-                + ", which differs only in values. A 'routes' entry gives that call one name"));
-        return localName.map(otherName -> otherName + attempt.substring(name.length()));
+        List<String> localNames = bed.names.listLocalNames(name, callsByRun);
+        if (!localNames.isEmpty() && !CredentialDigests.matchesPlainName(localNames.get(0), name)) {
+            bed.notices.add("the faults of " + name + " were injected into " + String.join(" or ", localNames)
+                    + ", which differs only in values. A 'routes' entry gives that call one name");
+        }
+        return localNames.stream()
+                .map(localName -> localName + attempt.substring(name.length()))
+                .toList();
     }
 
     /** Returns for each run the calls whose paths are {@code prefix} and their own name, in their order of arrival. */

@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.model.RunNotes;
+import org.ldfi.solver.AliasCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,7 +9,6 @@ import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +50,9 @@ final class CallNames {
     /** A path segment that is a value, even if no two runs of this process differ in it. */
     private static final Pattern VALUE_SEGMENT = Pattern.compile("(?!-replica)(.*[0-9].*|_)");
 
+    private static final String BODY_RULE = "body";
+    private static final String INSTANCE_RULE = "instance";
+
     private static final int MIN_OVERLAP_COUNT = 3;
     private static final double MIN_OVERLAP_SHARE = 0.25;
 
@@ -69,12 +73,19 @@ final class CallNames {
     private final Set<String> namesByBody = ConcurrentHashMap.newKeySet();
     private final Set<String> namesByInstance = ConcurrentHashMap.newKeySet();
     private final Map<String, String> fieldKeysByName = new ConcurrentHashMap<>();
+    /**
+     * The headers that have swapped their values between calls that did not overlap. Sequential calls may draw an API key at random, so
+     * such a header enters the name only once a fault on a numbered call has had both outcomes.
+     */
+    private final Map<String, String> swappedHeadersByName = new HashMap<>();
+
     private final RequestFields fields = new RequestFields();
     private final Set<String> backgroundCommands = new ConcurrentSkipListSet<>();
     private final Set<String> publishedNames = new HashSet<>();
     /** For each attempt that once was the last of its call: in which runs since then another attempt overlapped it. */
     private final Map<String, IntSummaryStatistics> overlapsByPath = new HashMap<>();
 
+    private final Map<String, Integer> repeatCountsByPath = new HashMap<>();
     private final AtomicInteger version = new AtomicInteger();
     private @Nullable String changedName;
     private @Nullable String maskedName;
@@ -113,6 +124,35 @@ final class CallNames {
                 && hasSuffix(name, commonName, RACE_SUFFIXES);
     }
 
+    /** Returns whether one of {@code faults} is on a numbered call that may be another call in each run. */
+    synchronized boolean hasSwappedHeader(FaultSet faults) {
+        return streamCallNames(faults).anyMatch(swappedHeadersByName::containsKey);
+    }
+
+    private static Stream<String> streamCallNames(FaultSet faults) {
+        return faults.faults().stream()
+                .flatMap(fault -> CallAlias.listAttempts(fault).stream())
+                .map(CallAlias::removeNumber);
+    }
+
+    /** Returns each rule that tells racing calls apart, as the name of the calls and what they differ in. */
+    synchronized List<List<String>> listRules() {
+        List<List<String>> rules = new ArrayList<>();
+        namesByBody.forEach(name -> rules.add(List.of(name, BODY_RULE)));
+        namesByInstance.forEach(name -> rules.add(List.of(name, INSTANCE_RULE)));
+        fieldKeysByName.forEach((name, key) -> rules.add(List.of(name, key)));
+        return rules;
+    }
+
+    /** Adopts one of the {@linkplain #listRules rules} of another process. */
+    synchronized void adoptRule(List<String> rule) {
+        switch (rule.get(1)) {
+            case BODY_RULE -> addName(namesByBody, rule.get(0));
+            case INSTANCE_RULE -> addName(namesByInstance, rule.get(0));
+            default -> addFieldKey(rule.get(0), rule.get(1));
+        }
+    }
+
     /** Tells racing calls apart by the replicas and fields that the names in {@code faults} state. */
     synchronized void adoptNames(FaultSet faults) {
         for (Fault fault : faults.faults()) {
@@ -149,25 +189,46 @@ final class CallNames {
     }
 
     /**
-     * Returns the one name among a handler's {@code callsByRun} that differs from {@code otherName} in the fewest values, and in nothing
-     * else. There is none if a call of any answer has a name that is as near, or if a mask has merged several calls.
+     * Returns the names among a handler's {@code callsByRun} that differ from {@code otherName} in the fewest values, and in nothing
+     * else. There are none if another call of any answer has a name that is as near, or if a mask has merged several calls.
      */
-    synchronized Optional<String> findLocalName(String otherName, List<List<Call>> callsByRun) {
+    synchronized List<String> listLocalNames(String otherName, List<List<Call>> callsByRun) {
         String maskedOtherName = applyMasks(otherName);
         Set<String> callNames =
                 callsByRun.stream().flatMap(List::stream).map(Call::callName).collect(Collectors.toSet());
+        for (String name : callNames) {
+            if (CredentialDigests.matchesPlainName(name, otherName)) {
+                return List.of(name);
+            }
+        }
         return Stream.concat(callNames.stream(), publishedNames.stream().map(this::applyMasks))
                 .distinct()
+                .sorted()
                 .filter(name -> differsOnlyInValues(name, maskedOtherName))
                 .collect(Collectors.groupingBy(
                         name -> countDifferences(name, maskedOtherName), TreeMap::new, Collectors.toList()))
                 .values()
                 .stream()
                 .findFirst()
-                .filter(nearestNames -> nearestNames.size() == 1)
-                .map(nearestNames -> nearestNames.get(0))
-                .filter(callNames::contains)
-                .filter(name -> callsByRun.stream().noneMatch(calls -> mayMergeCalls(name, otherName, calls)));
+                .filter(callNames::containsAll)
+                .filter(names -> names.stream()
+                        .allMatch(name -> callsByRun.stream().noneMatch(calls -> mayMergeCalls(name, otherName, calls))))
+                .orElse(List.of());
+    }
+
+    /** Returns a remark for each group of calls that one handler made in one of {@code runs}, and whose names differ only in values. */
+    static List<RunNotes.Remark> describeSimilarCalls(List<Observation> runs) {
+        return runs.stream()
+                .flatMap(run -> run.streamCalls()
+                        .collect(Collectors.groupingBy(
+                                call -> List.of(call.getParentPath(), removeValues(call.callName())),
+                                Collectors.mapping(Call::callName, Collectors.toSet())))
+                        .values()
+                        .stream())
+                .filter(names -> names.size() > 1)
+                .distinct()
+                .map(AliasCheck::createSimilarCallsRemark)
+                .toList();
     }
 
     /** Records that a fault has the name {@code commonName} of racing calls, so that the answers of the process that named it are invalid. */
@@ -268,15 +329,23 @@ final class CallNames {
         return groupByName(parent.children()).values().stream()
                         .filter(calls ->
                                 !COMMAND_NAME.matcher(calls.get(0).callName()).matches())
-                        .anyMatch(calls -> IntStream.range(1, calls.size())
-                                .anyMatch(index -> calls.get(index).startNanos()
-                                        < calls.get(index - 1).endNanos()))
+                        .anyMatch(CallNames::hasOverlap)
                 || parent.children().stream().anyMatch(CallNames::hasOverlappingCalls);
+    }
+
+    private static boolean hasOverlap(List<Call> orderedCalls) {
+        return IntStream.range(1, orderedCalls.size())
+                .anyMatch(index -> orderedCalls.get(index).startNanos() < orderedCalls.get(index - 1).endNanos());
     }
 
     /** Masks the segments in which two runs of one experiment name a call differently. */
     synchronized void learnMasks(Observation first, Observation second) {
         learnMasks(first.entry().children(), second.entry().children());
+        // Equal faults with different outcomes may have met different calls.
+        if (first.firedFaults().equals(second.firedFaults()) && (first.failure() == null) != (second.failure() == null)) {
+            streamCallNames(first.firedFaults())
+                    .forEach(name -> Stream.ofNullable(swappedHeadersByName.get(name)).forEach(key -> addFieldKey(name, key)));
+        }
     }
 
     /** Gives different names to calls of one handler that overlap in time and differ in their body or instance. */
@@ -312,6 +381,15 @@ final class CallNames {
         }
         overlaps.accept(1);
         return !isFrequent(overlaps);
+    }
+
+    /**
+     * Counts {@code call} of {@code run}, which its baseline lacks, and returns whether it is a call of its own. One that repeats an answered
+     * request may follow a timeout that no proxy noticed, so it must come several times.
+     */
+    synchronized boolean confirmRareCall(Call call, Observation run) {
+        return !run.listRepeatedCalls().contains(call)
+                || (!run.hasStall() && repeatCountsByPath.merge(call.path(), 1, Integer::sum) >= MIN_OVERLAP_COUNT);
     }
 
     private static boolean isFrequent(IntSummaryStatistics overlaps) {
@@ -355,7 +433,13 @@ final class CallNames {
                     others.stream().map(Call::getRequestBody).toList())) {
                 addName(namesByBody, name);
             } else if (!COMMAND_NAME.matcher(name).matches()) {
-                fields.findSwappedKey(name, calls, others).ifPresent(key -> addFieldKey(name, key));
+                fields.findSwappedKey(name, calls, others).ifPresent(key -> {
+                    if (RequestFields.selectsData(key) || hasOverlap(calls) || hasOverlap(others)) {
+                        addFieldKey(name, key);
+                    } else {
+                        swappedHeadersByName.putIfAbsent(name, key);
+                    }
+                });
             }
         });
         for (Call call : firstCalls) {
@@ -418,16 +502,21 @@ final class CallNames {
 
     /** No two runs show that the names belong to one call, so long words in their paths count as different endpoints. */
     private static boolean differsOnlyInValues(String name, String otherName) {
-        List<String> segments = splitName(name);
-        List<String> others = splitName(otherName);
-        return mergeNames(name, otherName) != null
-                && IntStream.range(0, segments.size())
-                        .filter(index -> !segments.get(index).equals(others.get(index)))
-                        .allMatch(index -> !getKey(segments.get(index)).isEmpty()
-                                || (VALUE_SEGMENT.matcher(segments.get(index)).matches()
-                                        && VALUE_SEGMENT
-                                                .matcher(others.get(index))
-                                                .matches()));
+        return mergeNames(name, otherName) != null && removeValues(name).equals(removeValues(otherName));
+    }
+
+    /** Masks every value in the path and query of {@code name}. */
+    private static String removeValues(String name) {
+        List<String> segments = new ArrayList<>(splitName(name));
+        if (!COMMAND_NAME.matcher(name).matches()) {
+            segments.subList(Math.min(2, segments.size()), segments.size())
+                    .replaceAll(segment -> getKey(segment).isEmpty()
+                                    && !VALUE_SEGMENT.matcher(segment).matches()
+                                    && !CredentialDigests.isDigest(segment)
+                            ? segment
+                            : getKey(segment) + VaryingText.MASK);
+        }
+        return String.join(".", segments);
     }
 
     /** Returns whether {@code name} masks a value of {@code otherName}, and different requests among {@code calls} have it. */

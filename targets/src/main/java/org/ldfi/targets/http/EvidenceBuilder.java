@@ -52,6 +52,11 @@ final class EvidenceBuilder {
 
     /** Returns the evidence of {@code run}, with a refused attempt for each of {@code refusedCalls} whose caller ran. */
     static Evidence buildEvidence(Observation run, List<CallSite> refusedCalls, RunNotes notes) {
+        return buildEvidence(run, refusedCalls, notes, null);
+    }
+
+    /** As above, with the {@link EntryEndpoint} as the input of the root. */
+    static Evidence buildEvidence(Observation run, List<CallSite> refusedCalls, RunNotes notes, @Nullable String endpoint) {
         Failure failure = run.failure();
         String result = failure == null ? null : failure.result();
         EvidenceBuilder builder = new EvidenceBuilder(refusedCalls);
@@ -59,7 +64,8 @@ final class EvidenceBuilder {
                 Span.NO_PARENT,
                 FailurePath.ENTRY_PREFIX + run.entry().getService(),
                 Objects.requireNonNullElse(result, Results.PASS),
-                run.entry());
+                run.entry(),
+ endpoint);
         Boolean passed = (failure != null && result == null) ? null : Boolean.valueOf(failure == null);
         return new Evidence(
                 passed,
@@ -120,13 +126,13 @@ final class EvidenceBuilder {
         return InjectionPoints.collectPoints(Objects.requireNonNull(root), FaultKind.PROXIED, point -> true);
     }
 
-    private void addHandler(long parentId, String name, String result, Call call) {
+    private void addHandler(long parentId, String name, String result, Call call, @Nullable String input) {
         Map<String, CallSite> refusedByName = new LinkedHashMap<>();
         refusedCalls.stream()
                 .filter(site -> site.parentPath().equals(call.path()))
                 .forEach(site -> refusedByName.putIfAbsent(site.callName() + RunNotes.REFUSED_SUFFIX, site));
         int childCount = call.children().size() + refusedByName.size();
-        SpanKind kind = new SpanKind.Internal(null, true);
+        SpanKind kind = new SpanKind.Internal(input, true);
         long id = spans.size();
         spans.add(new Span(
                 id,
@@ -170,7 +176,7 @@ final class EvidenceBuilder {
                 formatGroup(call.callerInstance(), call.getParentPath()),
                 new SpanKind.Rpc(call.instance(), 0, 0, null)));
         if (handlerResult != null) {
-            addHandler(id, "handler", handlerResult, call);
+            addHandler(id, "handler", handlerResult, call, null);
         }
     }
 

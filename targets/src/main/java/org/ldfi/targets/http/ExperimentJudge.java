@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.RunExecutor.RunMode;
+import org.ldfi.targets.http.CopyPool.Lease;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -101,11 +103,16 @@ final class ExperimentJudge {
     private Evidence repeatTrials(Experiment experiment, Judging judging)
             throws TargetException, IOException, InterruptedException {
         bed.names.adoptNames(experiment.faults());
-        for (int count = 0; count < MAX_OUTDATED_COUNT; count++) {
+        int count = 0;
+        while (count < MAX_OUTDATED_COUNT) {
             CallAliases aliases = bed.getKnowledge().aliases;
             Trial trial = Trial.beginTrial(bed, aliases.resolveExperiment(experiment));
             try {
-                return aliases.restoreNames(experiment, judging.judge(trial));
+                Evidence answer = aliases.acceptEvidence(experiment, trial.experiment(), judging.judge(trial));
+                if (answer == null) {
+                    continue;
+                }
+                return answer;
             } catch (OutdatedRunException e) {
                 bed.pool.checkOpen();
             } catch (HiddenStateException e) {
@@ -113,6 +120,7 @@ final class ExperimentJudge {
                     return new Evidence(null, null, null, false, false, List.of(), e.getMessage(), RunNotes.NONE);
                 }
             }
+            count++;
         }
         throw TargetException.ofInfrastructure(bed.file.sourceName()
                 + ": the names of calls keep changing; add 'routes' for the paths with generated parts");
@@ -150,6 +158,7 @@ final class ExperimentJudge {
             bed.settleTimes.addPass(experiment, Set.of());
             minPassCount.accumulateAndGet(observations.size(), Math::min);
             otherPoints = listOtherPoints(trial, baseline, observations, sample.run());
+            remarks.addAll(CallNames.describeSimilarCalls(observations));
         } else if (decision.flakiness() == null
                 && sample.phase() > 0
                 && runs.samples().stream().anyMatch(other -> other.phase() == 0 && !other.hasFailed())) {
@@ -170,6 +179,7 @@ final class ExperimentJudge {
         List<RunNotes.Remark> remarks =
                 new ArrayList<>(Remarks.listRemarks(bed.file, baseline, bed.pool.getOutsideResources()));
         remarks.addAll(Remarks.listCommandRemarks(bed));
+        remarks.addAll(CallNames.describeSimilarCalls(baseline.runs()));
         Observation run = baseline.getFirstRun();
         RunNotes notes = new RunNotes(remarks, listOtherPoints(trial, baseline, baseline.runs(), run), null);
         return buildEvidence(trial.experiment(), trial.knowledge(), baseline, run, List.of(), notes);
@@ -306,6 +316,9 @@ final class ExperimentJudge {
                     bed.failures.needsRefutation(experiment));
             PhaseRunner runner = new PhaseRunner(trial, baseline, lease, tally);
             Decision decision = runner.runUntilDecided();
+            if (decision.sample().hasFailed() && bed.names.hasSwappedHeader(experiment.faults())) {
+                checkCallOrder(trial, baseline, lease, decision.sample());
+            }
             Fault expectedFault = tally.findUnfiredFault();
             if (expectedFault != null && decision.sample().voidCause() == VoidCause.UNFIRED_FAULT) {
                 // A value in the call's name may have changed since the baseline.
@@ -325,6 +338,17 @@ final class ExperimentJudge {
             }
             return new Runs(decision, tally.listSamples(), unfiredFaults);
         });
+    }
+
+    /** Ends {@code trial} if {@code failure} does not recur, so that it may depend on a swapped header and not on the number of a call. */
+    private void checkCallOrder(Trial trial, Baseline baseline, Lease lease, Sample failure)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        CopyDriver driver = new CopyDriver(trial, baseline, lease);
+        for (int count = 0; count < 2 * RepeatPolicy.MAJORITY_RUN_COUNT; count++) {
+            driver.restartInPhase(failure.phase(), false);
+            bed.names.learnMasks(failure.run(), driver.executeRun(trial.experiment().faults(), RunMode.JUDGED));
+            trial.checkCurrent();
+        }
     }
 
     /** A refusal leaves no record. It meets every call to its instance, so it can miss only if callers choose another replica. */
@@ -373,7 +397,8 @@ final class ExperimentJudge {
         return EvidenceBuilder.buildEvidence(
                 FailoverCheck.refineFailure(bed.file, baseline, knowledge.routing, experiment, run, refusedCalls),
                 refusedCalls,
-                notes);
+                notes,
+                EntryEndpoint.formatEndpoint(bed.file.steps(), experiment.request()));
     }
 
     /** Returns the calls that a crashed instance has refused: those that it gets in the experiment without its crash. */

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -202,8 +203,8 @@ record Observation(
     }
 
     /**
-     * Returns the calls by their name and their index among the distinct requests with that name. A retry repeats its request, and so has
-     * no key of its own.
+     * Returns the calls by their name and their index among the distinct requests with that name. The retry of a failed attempt has no key
+     * of its own, but each of the {@linkplain #listRepeatedCalls repeated calls} has.
      */
     Map<String, Call> collectDistinctCalls() {
         Map<String, Set<String>> requestsByName = new HashMap<>();
@@ -213,7 +214,26 @@ record Observation(
             requests.add(call.request());
             callsByKey.putIfAbsent(call.callName() + " " + Math.min(requests.size(), MAX_DISTINCT_CALL_COUNT), call);
         });
+        Map<String, Integer> repeatCountsByName = new HashMap<>();
+        for (Call call : listRepeatedCalls()) {
+            int repeatCount = repeatCountsByName.merge(call.callName(), 1, Integer::sum);
+            callsByKey.putIfAbsent(call.callName() + " repeat " + Math.min(repeatCount, MAX_DISTINCT_CALL_COUNT), call);
+        }
         return callsByKey;
+    }
+
+    /** Returns the answered calls whose request equals that of an earlier answered call. A status of 500 or above is no answer. */
+    List<Call> listRepeatedCalls() {
+        Set<List<String>> requests = new HashSet<>();
+        List<Call> calls = new ArrayList<>();
+        for (Call call : streamCalls().toList()) {
+            if (call.result().equals(call.handlerResult())
+                    && !call.result().startsWith("5")
+                    && !requests.add(List.of(call.callName(), call.request()))) {
+                calls.add(call);
+            }
+        }
+        return calls;
     }
 
     /** Returns the results of each attempt by path, with or without the instance that got it. */

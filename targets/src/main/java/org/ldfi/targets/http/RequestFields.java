@@ -79,6 +79,11 @@ final class RequestFields {
                 .min(preference);
     }
 
+    /** Returns whether HTTP defines the field {@code key} as a part of what a call asks for. */
+    static boolean selectsData(String key) {
+        return !key.startsWith("header-") || key.equals("header-range") || key.equals("header-content-range");
+    }
+
     static boolean isReordered(List<String> values, List<String> otherValues) {
         return !values.equals(otherValues)
                 && values.stream()

@@ -167,6 +167,16 @@ record RequestTemplate(
         return Stream.concat(Stream.of(path, body), headers.values().stream());
     }
 
+    /** Streams the names of the request's attributes that the path holds before its query. */
+    Stream<String> streamPathAttributes() {
+        return PLACEHOLDER
+                .matcher(path.split("\\?", 2)[0])
+                .results()
+                .map(match -> match.group(1))
+                .filter(name -> name.startsWith(ATTRIBUTE_PREFIX))
+                .map(name -> name.substring(ATTRIBUTE_PREFIX.length()));
+    }
+
     boolean usesRunId() {
         return streamTemplates().anyMatch(text -> text.contains("${run_id}"));
     }

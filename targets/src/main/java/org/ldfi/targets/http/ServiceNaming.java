@@ -142,13 +142,17 @@ final class ServiceNaming implements CallNaming {
     private String formatBaseName(String method, String target) {
         PathGlob route = findGlob(routes, target);
         String path = route == null
-                ? VaryingText.maskText(UUID_PARAMETER.matcher(target).replaceAll(""))
+                ? VaryingText.maskText(CredentialDigests.replaceCredentials(UUID_PARAMETER.matcher(target).replaceAll("")))
                 : route.text();
         String callName = SEPARATORS
                 .matcher(instance.service().name() + "/" + method.toLowerCase(Locale.ROOT) + "/" + path)
                 .replaceAll(".");
         String trimmed = callName.endsWith(".") ? callName.substring(0, callName.length() - 1) : callName;
-        return names.applyMasks(UNSAFE_CHARACTER.matcher(trimmed).replaceAll(VaryingText.MASK));
+        return names.applyMasks(maskUnsafeCharacters(trimmed));
+    }
+
+    static String maskUnsafeCharacters(String text) {
+        return UNSAFE_CHARACTER.matcher(text).replaceAll(VaryingText.MASK);
     }
 
     private static @Nullable PathGlob findGlob(List<PathGlob> globs, String target) {

@@ -95,6 +95,8 @@ final class TestBed implements AutoCloseable {
     synchronized Knowledge getKnowledge() {
         discoveries.pollDiscoveries().forEach(this::adoptDiscovery);
         pool.listCopies().forEach(copy -> settleTimes.pollLateCalls(copy.getRegistry()));
+        // The other workers must have a rule before the search that it restarts.
+        names.listRules().forEach(rule -> discoveries.publishDiscovery(new Discovery.NamingRule(rule)));
         if (!discoveries.isPolled) {
             followInvalidations();
         }
@@ -116,6 +118,8 @@ final class TestBed implements AutoCloseable {
             untraced.addBackgroundCall(call.callName());
         } else if (discovery instanceof Discovery.OccasionalInstance occasional) {
             occasionalInstances.add(occasional.instance());
+        } else if (discovery instanceof Discovery.NamingRule naming) {
+            names.adoptRule(naming.rule());
         } else if (discovery instanceof Discovery.RareCall) {
             hasRareCall = true;
             invalidations.invalidateTrials();
@@ -230,6 +234,7 @@ final class TestBed implements AutoCloseable {
         if (run.failure() == null && run.slowPath() == null && !baseline.containsShape(run)) {
             Map<String, Call> newCalls = run.collectDistinctCalls();
             newCalls.keySet().removeAll(baseline.callKeys());
+            newCalls.values().removeIf(call -> !names.confirmRareCall(call, run));
             for (Call call : newCalls.values()) {
                 extendBaselines(trial, call.callName());
                 discoveries.publishDiscovery(new Discovery.OccasionalInstance(call.instance()));

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -15,10 +14,9 @@ import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
 
-/** The README's known issues in which two defects of real services share a finding id. */
-class ServiceKnownIssuesIT extends HttpTargetTestBase {
+/** Different defects of real services have different finding ids, and remember the one that they shared. */
+class ServiceFindingIdsIT extends HttpTargetTestBase {
     @Test
-    @ExpectedFailure
     void defectsBehindTwoPathsOfTheEntryServiceHaveTwoIds() throws Exception {
         services.addService("entry", "", call -> services.forwardCall(call, "store/item"));
         TargetFactory factory = createFactory();
@@ -27,10 +25,10 @@ class ServiceKnownIssuesIT extends HttpTargetTestBase {
         Cause second = findCause(factory, "checkout", "error:store.post.item@1");
 
         assertThat(first.computeId()).as("id of %s", first).isNotEqualTo(second.computeId());
+        assertThat(first.listFormerIds()).containsAnyElementsOf(second.listFormerIds());
     }
 
     @Test
-    @ExpectedFailure
     void callsWhosePathsDifferInTheDigitsOfAWordHaveTwoIds() throws Exception {
         services.addService(
                 "entry",
@@ -42,6 +40,19 @@ class ServiceKnownIssuesIT extends HttpTargetTestBase {
         Cause second = findCause(factory, "play", "error:store.post.h265@1");
 
         assertThat(first.computeId()).as("id of %s", first).isNotEqualTo(second.computeId());
+        assertThat(first.listFormerIds()).containsAnyElementsOf(second.listFormerIds());
+    }
+
+    @Test
+    void aDefectBehindTwoIdsInThePathOfTheEntryServiceHasOneId() throws Exception {
+        services.addService("entry", "", call -> services.forwardCall(call, "store/item" + call.uri()));
+        TargetFactory factory = createFactory();
+
+        Cause first = findCause(factory, "17", "error:store.post.item.17@1");
+        Cause second = findCause(factory, "sku-4711", "error:store.post.item.sku-4711@1");
+
+        assertThat(first.endpoint()).isEmpty();
+        assertThat(first.computeId()).isEqualTo(second.computeId());
     }
 
     private TargetFactory createFactory() throws IOException {

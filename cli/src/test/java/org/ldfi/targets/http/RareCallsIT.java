@@ -1,0 +1,82 @@
+package org.ldfi.targets.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.ldfi.model.Fault;
+import org.ldfi.targets.TargetFactory;
+
+/** Calls that only some requests or some processes make. */
+class RareCallsIT extends HttpTargetTestBase {
+    private volatile List<String> targets = List.of();
+
+    @Test
+    void theFaultOfACallThatOnlyAnotherProcessSawDoesNotPassAtASimilarCall() throws IOException {
+        CommandResult result = resumeCampaign(List.of("a/items?page=1", "a/items?page=2"), List.of("a/items?page=1"));
+
+        assertThat(result.assertExitCode(ExitCode.INCOMPLETE).out()).contains("coverage gap", "a.post.items.page=2");
+    }
+
+    @Test
+    void similarCallsPassIfAnotherOfTheirValuesHasChanged() throws IOException {
+        resumeCampaign(
+                        List.of("a/items?page=1&host=a", "a/items?page=3&host=a"),
+                        List.of("a/items?page=1&host=b", "a/items?page=3&host=b"))
+                .assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void aRareCallThatEqualsAnEarlierOneBecomesAnInjectionPoint() throws Exception {
+        AtomicInteger requestCount = new AtomicInteger();
+        services.addService("entry", "", call -> {
+            if (Files.deleteIfExists(directory.resolve("reset"))) {
+                requestCount.set(0);
+            }
+            services.forwardCall(call, "a/x");
+            if (requestCount.incrementAndGet() % 6 == 0) {
+                services.forwardCall(call, "a/x");
+            }
+            return 200;
+        });
+        services.addService("a", "", call -> 200);
+        TargetFactory factory = services.createFactory(
+                "path: /",
+                "  cache: {start: 'touch reset; exec python3 -m http.server --bind 127.0.0.1 $PORT'}\n");
+
+        runExperiment(factory, "error:a.post.x@1");
+
+        assertThat(runExperiment(factory).notes().otherPoints()).contains(Fault.parse("error:a.post.x@2"));
+    }
+
+    /** Interrupts a campaign after its run without faults. The entry service needs only page 2. */
+    private CommandResult resumeCampaign(List<String> firstTargets, List<String> laterTargets) throws IOException {
+        services.addService("entry", "", call -> {
+            for (String target : targets) {
+                if (services.forwardCall(call, target) != 200 && target.endsWith("page=2")) {
+                    return 500;
+                }
+            }
+            return 200;
+        });
+        services.addService("a", "", call -> 200);
+        Path file = Files.writeString(
+                directory.resolve("services.yaml"),
+                services.formatServicesFile("{service: entry, path: /}", "repeats: 1\nbuild_id: echo 1\n"));
+        targets = firstTargets;
+        runCampaign(file, 1).assertExitCode(ExitCode.INCOMPLETE);
+        targets = laterTargets;
+        return runCampaign(file, 100);
+    }
+
+    private CommandResult runCampaign(Path file, int maxExperimentCount) {
+        return runLdfi("run", "--services", file, "--max-faults=1", "--fault-kinds=error",
+                "--max-experiments=" + maxExperimentCount, "--output", directory.resolve("out"));
+    }
+}
