@@ -1,5 +1,9 @@
 package org.ldfi.cli;
 
+import java.util.stream.Collectors;
+import java.util.function.LongSupplier;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,12 +34,14 @@ import org.ldfi.solver.SolverCodec;
  *
  * @param definition that of the campaign whose target runs
  * @param targetVersion the version that this campaign saw, if any. An answer of another version does not count
+ * @param buildChecksums those that this campaign pinned. An answer with another value for one of them does not count
  */
 record ClusterRerunner(
         CampaignClient client,
         CampaignDefinition definition,
         @Nullable String targetVersion,
-        RunDeadline deadline,
+        Map<String, String> buildChecksums,
+        LongSupplier remainingMs,
         PrintWriter err)
         implements Rerunner {
     /** Leaves most of the cluster's limit of running campaigns to other clients. */
@@ -44,91 +50,125 @@ record ClusterRerunner(
     /** Ends the wait of a command without {@code --max-duration} if no worker can run the target any more. */
     private static final Duration MAX_DURATION = Duration.ofHours(1);
 
-    /** Returns the function that replaces this machine's rerunner, unless the target is a mesh that this machine has. */
+    /** Returns the function that replaces this machine's rerunner. Single runs of a mesh stay on this machine. */
     static UnaryOperator<Rerunner> createAdapter(
             CampaignClient client,
             CampaignDefinition definition,
             CampaignDirectoryWriter writer,
             RunDeadline deadline,
             PrintWriter err) {
-        return local -> Manifests.isPinnedByContent(writer.getManifest().targetSpec())
-                ? local
-                : new ClusterRerunner(
-                        client,
-                        definition,
-                        writer.getDirectory().readResult().scope().targetVersion(),
-                        deadline,
-                        err);
+        return local -> {
+            Rerunner remote = new ClusterRerunner(
+                    client,
+                    definition,
+                    writer.getDirectory().readResult().scope().targetVersion(),
+                    Map.of(),
+                    deadline::getRemainingMs,
+                    err);
+            return Manifests.isPinnedByContent(writer.getManifest().targetSpec())
+                    ? Rerunner.of(local, remote::searchScopes)
+                    : remote;
+        };
     }
 
     @Override
     public List<Rerun> rerunExperiments(List<Experiment> experiments) {
         err.println("Running " + Formats.formatCount(experiments.size(), "earlier finding") + " again on the cluster.");
+        return runCampaigns(experiments, false);
+    }
+
+    @Override
+    public List<Rerun> searchScopes(List<Experiment> experiments) {
+        err.println("Searching for other fault sets of " + Formats.formatCount(experiments.size(), "earlier finding") + ".");
+        return runCampaigns(experiments, true);
+    }
+
+    private List<Rerun> runCampaigns(List<Experiment> experiments, boolean isSearch) {
+        SearchOptions options = SolverCodec.decodeOptions(definition.getSearchOptions());
+        Map<SearchOptions, List<Experiment>> experimentsByScope = experiments.stream()
+                .collect(Collectors.groupingBy(
+                        experiment -> createScope(options, experiment, isSearch), LinkedHashMap::new, Collectors.toList()));
+        List<Map.Entry<SearchOptions, List<Experiment>>> scopes = List.copyOf(experimentsByScope.entrySet());
         List<Rerun> reruns = new ArrayList<>();
         List<Long> campaignIds = new ArrayList<>();
         try (ProgressDisplay display = ProgressDisplay.create(err)) {
-            for (int index = 0; index < experiments.size() && deadline.getRemainingMs() > 0; index++) {
-                while (campaignIds.size() < Math.min(experiments.size(), index + MAX_RUNNING_COUNT)) {
-                    campaignIds.add(client.submitCampaign(createDefinition(experiments.get(campaignIds.size())))
-                            .getCampaignId());
+            for (int index = 0; index < scopes.size() && remainingMs.getAsLong() > 0; index++) {
+                while (campaignIds.size() < Math.min(scopes.size(), index + MAX_RUNNING_COUNT)) {
+                    campaignIds.add(submitCampaign(scopes.get(campaignIds.size()).getKey()));
                 }
                 CampaignStatus status;
                 do {
                     status = client.getStatus(campaignIds.get(index), ProgressDisplay.UPDATE_INTERVAL);
                     display.showStatus(status);
-                } while (!CampaignClient.hasEnded(status) && deadline.getRemainingMs() > 0);
-                reruns.addAll(readReruns(experiments.get(index), status));
+                } while (!CampaignClient.hasEnded(status) && !status.hasStall() && remainingMs.getAsLong() > 0);
+                for (Experiment experiment : scopes.get(index).getValue()) {
+                    reruns.addAll(readReruns(experiment, status, isSearch));
+                }
+                if (status.hasStall()) {
+                    client.cancelCampaign(campaignIds.get(index));
+                }
             }
         } catch (UnavailableException | InputException e) {
             err.println("The cluster does not run them: " + Formats.sanitizeText(String.valueOf(e.getMessage())));
         }
+        return reruns.stream().distinct().toList();
+    }
+
+    /** Narrows {@code options} to the seed, request and size of {@code experiment} and, unless {@code isSearch}, to its faults. */
+    private static SearchOptions createScope(SearchOptions options, Experiment experiment, boolean isSearch) {
+        FaultSet faults = experiment.faults();
+        return new SearchOptions(
+                faults.size(),
+                options.maxCrashes() < options.maxFaults() ? Math.min(options.maxCrashes(), faults.size()) : faults.size(),
+                List.of(experiment.seed()),
+                List.of(experiment.request()),
+                isSearch ? options.filter() : new FaultFilter(options.filter().kinds(), faults.getIds(), List.of()),
+                isSearch ? options.mode() : SearchOptions.Mode.WHOLE_RUN,
+                isSearch ? options.packing() : SearchOptions.Packing.OFF,
+                1,
+                isSearch ? options.auditCount() : 0,
+                List.of(),
+                List.of(),
+                isSearch ? options.workerCount() : 1);
+    }
+
+    private long submitCampaign(SearchOptions options) {
+        return client.submitCampaign(definition.toBuilder()
+                        .setSubmissionKey("rerun-" + UUID.randomUUID())
+                        .setSearchOptions(SolverCodec.encodeOptions(options))
+                        .clearMaxExperiments()
+                        .setMaxDurationMs(Math.max(1, Math.min(remainingMs.getAsLong(), MAX_DURATION.toMillis())))
+                        .build())
+                .getCampaignId();
+    }
+
+    private List<Rerun> readReruns(Experiment experiment, CampaignStatus status, boolean isSearch) {
+        CampaignSummary summary = status.getSummary();
+        if (status.hasStall() && status.getFindingsCount() == 0) {
+            return List.of(Rerun.ofProblem(experiment, status.getStall().getReason().lines().findFirst().orElse("")));
+        }
+        if (!hasSameBuild(summary)) {
+            return List.of();
+        }
+        List<Rerun> reruns = new ArrayList<>();
+        CampaignClient.decodeFindings(status)
+                .forEach(finding -> reruns.add(Rerun.of(finding.experiment(), finding.judgement().withCause(finding.cause()), true)));
+        if (summary.getStopReason() != StopReason.STOP_REASON_COMPLETE && !summary.getHasEmptyScope()) {
+            return reruns;
+        }
+        // No search goes beyond a request that fails without faults.
+        if (isSearch && reruns.stream().noneMatch(Rerun::isFaultFreeFailure)) {
+            reruns.add(Rerun.ofCompleteSearch(experiment));
+        } else if (reruns.isEmpty()) {
+            // The whole-run search runs a set only if a run reaches its faults.
+            List<Experiment> runExperiments = new ArrayList<>();
+            client.exportExperiments(summary.getCampaignId(), counted -> runExperiments.add(counted.experiment()));
+            reruns.add(new Rerun(experiment, "", runExperiments.contains(experiment), "", "", null));
+        }
         return reruns;
     }
 
-    private CampaignDefinition createDefinition(Experiment experiment) {
-        FaultSet faults = experiment.faults();
-        SearchOptions options = new SearchOptions(
-                faults.size(),
-                faults.size(),
-                List.of(experiment.seed()),
-                List.of(experiment.request()),
-                new FaultFilter(
-                        SolverCodec.decodeOptions(definition.getSearchOptions())
-                                .filter()
-                                .kinds(),
-                        faults.getIds(),
-                        List.of()),
-                SearchOptions.Mode.WHOLE_RUN,
-                SearchOptions.Packing.OFF,
-                1,
-                0,
-                List.of(),
-                List.of(),
-                1);
-        return definition.toBuilder()
-                .setSubmissionKey("rerun-" + UUID.randomUUID())
-                .setSearchOptions(SolverCodec.encodeOptions(options))
-                .clearMaxExperiments()
-                .setMaxDurationMs(Math.max(1, Math.min(deadline.getRemainingMs(), MAX_DURATION.toMillis())))
-                .build();
-    }
-
-    private List<Rerun> readReruns(Experiment experiment, CampaignStatus status) {
-        CampaignSummary summary = status.getSummary();
-        if (targetVersion != null && !targetVersion.equals(summary.getTargetVersion())) {
-            return List.of();
-        }
-        boolean hasFinishedSearch =
-                summary.getStopReason() == StopReason.STOP_REASON_COMPLETE || summary.getHasEmptyScope();
-        if (status.getFindingsCount() > 0 || !hasFinishedSearch) {
-            return CampaignClient.decodeFindings(status).stream()
-                    .map(finding ->
-                            Rerun.of(finding.experiment(), finding.judgement().withCause(finding.cause()), true))
-                    .toList();
-        }
-        // The whole-run search runs a set only if a run reaches its faults.
-        List<Experiment> runExperiments = new ArrayList<>();
-        client.exportExperiments(summary.getCampaignId(), counted -> runExperiments.add(counted.experiment()));
-        return List.of(new Rerun(experiment, "", runExperiments.contains(experiment), "", "", null));
+    private boolean hasSameBuild(CampaignSummary summary) {
+        return targetVersion == null || targetVersion.equals(summary.getTargetVersion());
     }
 }

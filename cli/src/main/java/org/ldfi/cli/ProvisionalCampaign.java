@@ -197,20 +197,27 @@ final class ProvisionalCampaign {
 
     /** Returns a rerunner that gives the answers of {@code rerunner} only if they are final by the {@code deadline}. */
     Rerunner wrapRerunner(Rerunner rerunner, RunDeadline deadline) {
-        return experiments -> {
-            try {
-                return repeatSearch(null, () -> {
-                    List<Comparison.Rerun> reruns = rerunner.rerunExperiments(experiments);
-                    confirmAnswers(deadline);
-                    return reruns;
-                });
-            } catch (IncompleteException e) {
-                err.println("The reruns of earlier findings have no answer: "
-                        + Formats.sanitizeText(String.valueOf(e.getMessage())) + ".");
-                Objects.requireNonNull(answers).abortWork();
-                return List.of();
-            }
-        };
+        return Rerunner.of(
+                experiments -> confirmReruns(() -> rerunner.rerunExperiments(experiments), deadline),
+                experiments -> confirmReruns(() -> rerunner.searchScopes(experiments), deadline));
+    }
+
+    private List<Comparison.Rerun> confirmReruns(Supplier<List<Comparison.Rerun>> runner, RunDeadline deadline) {
+        try {
+            return repeatSearch(null, () -> {
+                List<Comparison.Rerun> reruns = runner.get();
+                confirmAnswers(deadline);
+                // A search knows only the gaps that its answers carried, and not those that the wait has shown.
+                boolean hasGap = answers != null
+                        && answers.listNotices().stream().anyMatch(notice -> notice.startsWith(RunNotes.GAP_PREFIX));
+                return reruns.stream().filter(rerun -> !(hasGap && rerun.searchComplete())).toList();
+            });
+        } catch (IncompleteException e) {
+            err.println("The reruns of earlier findings have no answer: "
+                    + Formats.sanitizeText(String.valueOf(e.getMessage())) + ".");
+            Objects.requireNonNull(answers).abortWork();
+            return List.of();
+        }
     }
 
     private static void checkInvalidation(@Nullable String reason) {

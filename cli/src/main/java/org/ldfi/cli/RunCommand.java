@@ -252,17 +252,4 @@ final class RunCommand extends Subcommand {
             });
         }
     }
-
-    /** The targets of an embedded run. Closing them leaves {@code factory} open, for the reports. */
-    private record LocalTargets(TargetFactory factory, Supplier<Target> opener) implements TargetProvider.Factory {
-        @Override
-        public Target openTarget() {
-            return opener.get();
-        }
-
-        @Override
-        public Map<String, String> checkBuild(boolean isUnversioned) {
-            return factory.checkBuild(isUnversioned);
-        }
-    }
 }

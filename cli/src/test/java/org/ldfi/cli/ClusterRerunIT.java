@@ -59,8 +59,8 @@ class ClusterRerunIT {
             assertThat(wednesday.assertExitCode(ExitCode.OK).out()).contains("0 unknown, 1 resolved");
             CommandResult moved =
                     runNight("moved", "moved", "--max-faults=1", "--baseline", directory.resolve("monday"));
-            assertThat(moved.assertExitCode(ExitCode.OK).out())
-                    .contains("1 unknown, 0 resolved", "did not reach its faults");
+            assertThat(moved.assertExitCode(ExitCode.FINDINGS).out())
+                    .contains("0 new, 1 ongoing, 0 unknown, 0 resolved");
         } finally {
             shell.runCommand("ldfi cluster down --dir nodes").assertExitCode(ExitCode.OK);
         }

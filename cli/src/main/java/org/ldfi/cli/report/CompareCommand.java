@@ -1,5 +1,6 @@
 package org.ldfi.cli.report;
 
+import org.ldfi.cli.LocalRerunner;
 import static org.ldfi.report.text.Formats.sanitizeText;
 
 import java.io.PrintWriter;
@@ -48,7 +49,7 @@ public final class CompareCommand extends Subcommand {
                 source -> CampaignComparer.compareCampaigns(
                         baseline,
                         current,
-                        new TraceRerunner(source, result.scope().targetVersion())));
+                        new LocalRerunner(current, source, () -> Long.MAX_VALUE, getErr())));
         if (isJson) {
             getOut().println(StoreJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(comparison));
         } else {

@@ -1,5 +1,8 @@
 package org.ldfi.cli.report;
 
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import org.ldfi.cli.LocalRerunner;
 import static org.ldfi.report.text.Formats.sanitizeText;
 
 import java.io.IOException;
@@ -60,6 +63,10 @@ public final class ReportOptions {
             description = "Known findings that do not fail the build, each with a reason, an owner and an expiry date.")
     private @Nullable Path acceptedFile;
 
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    private LongSupplier remainingMs = () -> Long.MAX_VALUE;
     private final TraceRecorder recorder = new TraceRecorder();
     private List<Acceptance> givenAcceptances = List.of();
     private @Nullable Comparison pendingComparison;
@@ -115,11 +122,12 @@ public final class ReportOptions {
     /**
      * Writes the reports of a campaign that has just ended. After a budget or a cancellation, no command runs again.
      *
-     * @param remainingMs gives the time that is left for runs of the target
+     * @param newRemainingMs gives the time that is left for runs of the target
      * @param rerunnerAdapter gives the campaign's rerunner from the one that uses this machine's traces
      */
     public Report writeReports(
-            CampaignDirectory directory, LongSupplier remainingMs, UnaryOperator<Rerunner> rerunnerAdapter) {
+            CampaignDirectory directory, LongSupplier newRemainingMs, UnaryOperator<Rerunner> rerunnerAdapter) {
+        remainingMs = newRemainingMs;
         boolean mayRunCommands = directory.readResult().stopReason() == StopReason.COMPLETE;
         Function<TraceSource, Report> writer = source -> writeReports(
                 directory, source.withTimeLimit(remainingMs).withRecorder(recorder), rerunnerAdapter, givenAcceptances);
@@ -147,7 +155,7 @@ public final class ReportOptions {
             List<Acceptance> acceptances) {
         new StoredAcceptances(acceptances).write(directory);
         Rerunner rerunner = rerunnerAdapter.apply(
-                new TraceRerunner(source, directory.readResult().scope().targetVersion()));
+                new LocalRerunner(directory, source, remainingMs, command.commandLine().getErr()));
         Comparison comparison = baselinePath == null
                 ? CampaignComparer.completeComparison(directory, rerunner).orElse(null)
                 : CampaignComparer.compareCampaigns(CampaignDirectory.open(baselinePath), directory, rerunner);

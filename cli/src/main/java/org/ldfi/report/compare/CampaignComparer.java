@@ -110,42 +110,22 @@ public final class CampaignComparer {
                                 new CampaignComparer(pending, null, current).createComparison(current, rerunner)));
     }
 
-    /** No rerun follows a budget or a cancellation, and none has a fault that the campaign's options exclude. */
-    private boolean needsRerun(Experiment experiment) {
-        return result.stopReason() == StopReason.COMPLETE
-                && coverage.findGap(experiment).isPresent()
-                && coverage.findExclusion(experiment.faults()).isEmpty();
-    }
-
-    private List<Rerun> collectReruns(CampaignDirectory current, Rerunner rerunner) {
-        List<Rerun> reruns =
-                new ArrayList<>(Comparison.read(current).map(Comparison::reruns).orElse(List.of()));
-        reruns.removeIf(rerun -> rerun.cause() == null && !rerun.findingId().isEmpty());
-        List<Experiment> experiments = absentChangesById.values().stream()
-                .map(change -> change.finding().toExperiment())
-                .filter(experiment ->
-                        needsRerun(experiment) && reruns.stream().noneMatch(rerun -> rerun.isAnswerFor(experiment)))
-                .distinct()
-                .toList();
-        if (!experiments.isEmpty()) {
-            reruns.addAll(rerunner.rerunExperiments(experiments));
-        }
-        return reruns;
-    }
-
     private Comparison createComparison(CampaignDirectory current, Rerunner rerunner) {
-        List<Rerun> reruns = collectReruns(current, rerunner);
+        RerunTable table = new RerunTable(current, coverage);
+        table.collectEvidence(
+                absentChangesById.values().stream().map(change -> change.finding().toExperiment()).toList(), rerunner);
+        List<Rerun> reruns = table.getReruns();
         Map<String, Change> changesById = new LinkedHashMap<>();
         presentChanges.forEach(change -> changesById.put(change.finding().id(), change));
         for (Change earlier : absentChangesById.values()) {
-            Change change = judgeAbsence(earlier, reruns);
+            Change change = judgeAbsence(earlier, table);
             changesById.putIfAbsent(change.finding().id(), change);
         }
         for (Rerun rerun : reruns) {
             boolean isListed = changesById.values().stream()
                     .anyMatch(change -> change.status().isFailing()
                             && change.finding().toExperiment().equals(rerun.experiment()));
-            if (rerun.cause() != null && !isListed) {
+            if (rerun.cause() != null && !rerun.isFaultFreeFailure() && !isListed) {
                 changesById.putIfAbsent(
                         rerun.findingId(),
                         new Change(
@@ -203,13 +183,12 @@ public final class CampaignComparer {
                 .ifPresent(set -> maskingIdsById.put(finding.id(), set.findingId()));
     }
 
-    private Change judgeAbsence(Change earlier, List<Rerun> reruns) {
+    private Change judgeAbsence(Change earlier, RerunTable table) {
         FindingRecord finding = earlier.finding();
-        List<Rerun> ownReruns = reruns.stream()
-                .filter(run -> run.isAnswerFor(finding.toExperiment()))
-                .toList();
+        Experiment experiment = finding.toExperiment();
+        List<Rerun> ownReruns = table.findReruns(experiment);
         // The rerun of another finding can show this cause too.
-        Optional<FindingRecord> sameFailure = Stream.concat(ownReruns.stream(), reruns.stream())
+        Optional<FindingRecord> sameFailure = Stream.concat(ownReruns.stream(), table.getReruns().stream())
                 .filter(run -> run.findingId().equals(finding.id()))
                 .findFirst()
                 .map(this::createFinding)
@@ -217,24 +196,29 @@ public final class CampaignComparer {
                         .filter(run -> run.cause() != null)
                         .flatMap(run -> findRenamedFailure(finding, run).stream())
                         .findFirst());
-        if (sameFailure.isPresent()) {
+        boolean isObsolete = table.hasObsoleteRequest(experiment);
+        if (sameFailure.isPresent() && !table.hasObsoleteRequest(sameFailure.get().toExperiment())) {
             return earlier.createSuccessor(
                     Status.ONGOING,
                     sameFailure.get(),
-                    "It is outside this campaign's scope, and a rerun still fails.",
+                    "It is outside this campaign's scope, and a rerun still fails."
+                            + (sameFailure.get().faults().size() == 0 ? describeRequestRemedy(sameFailure.get()) : ""),
                     false);
         }
-        Optional<Rerun> rerun = ownReruns.stream().findFirst();
         if (failingSetIds.contains(finding.id())) {
             return withStatus(earlier, Status.UNKNOWN, "This campaign predicted it, and ended before confirming it.");
         }
         String maskingId = maskingIdsById.getOrDefault(
-                finding.id(), rerun.map(Rerun::findingId).orElse(""));
+                finding.id(), ownReruns.stream()
+                        .filter(run -> run.cause() != null && !run.isFaultFreeFailure())
+                        .map(Rerun::findingId)
+                        .findFirst()
+                        .orElse(""));
         if (!maskingId.isEmpty()) {
             return withStatus(
                     earlier, Status.UNKNOWN, "Its faults now trigger finding " + maskingId + ", which may hide it.");
         }
-        Optional<String> gap = coverage.findGap(finding.toExperiment());
+        Optional<String> gap = coverage.findGap(experiment);
         if (gap.isEmpty()) {
             return withStatus(
                     earlier,
@@ -243,16 +227,48 @@ public final class CampaignComparer {
                             + " for its seed and request, and its fault set no longer fails.");
         }
         // A renamed step or other routing also makes the old set pass, while the defect remains under another set.
-        if (rerun.isPresent() && rerun.get().allFaultsInjected()) {
+        if (ownReruns.stream().anyMatch(run -> run.cause() == null && run.allFaultsInjected())) {
             return withStatus(earlier, Status.RESOLVED, "Its fault set, seed and request ran again and passed.");
         }
-        boolean isRerunMissing = rerun.isEmpty() && needsRerun(finding.toExperiment());
+        if (table.isSearched(experiment)) {
+            String search = " up to size " + experiment.faults().size() + " does not find it.";
+            return isObsolete
+                    ? earlier.markObsolete("Its request is obsolete, and a search of the nearest sampled request" + search
+                            + describeProblem(ownReruns) + " Later campaigns do not inherit it.")
+                    : withStatus(earlier, Status.RESOLVED, "A search of its seed and request" + search);
+        }
+        boolean isRerunMissing = table.needsRerun(experiment);
         String explanation = "This campaign does not cover it: " + gap.get() + "."
-                + rerun.map(run -> " A rerun did not reach its faults"
-                                + (run.reason().isEmpty() ? "." : ": " + run.reason() + "."))
-                        .orElse("")
-                + (isRerunMissing ? " No rerun gave an answer." : "");
+                + (isRerunMissing ? describeMissingEvidence(finding, table) : "");
         return earlier.createSuccessor(Status.UNKNOWN, finding, explanation, isRerunMissing);
+    }
+
+    private static String describeMissingEvidence(FindingRecord finding, RerunTable table) {
+        Experiment experiment = finding.toExperiment();
+        String problem = describeProblem(table.findReruns(experiment));
+        boolean needsSearch = table.hasObsoleteRequest(experiment) || table.hasMissedFault(experiment);
+        if (!problem.isEmpty() && !needsSearch) {
+            return problem + describeRequestRemedy(finding);
+        }
+        return (needsSearch ? " No rerun reached its faults, and no search for other sets finished." : " No rerun gave an answer.")
+                + " Accept it, or run a campaign with this baseline, --seed " + finding.seed() + " and --max-faults "
+                + finding.faults().size()
+                + (table.hasObsoleteRequest(experiment) ? "." : " on the request " + finding.request().attributes() + ".");
+    }
+
+    /** Returns a sentence on why the request of {@code reruns} does not work, or the empty string. */
+    private static String describeProblem(List<Rerun> reruns) {
+        return reruns.stream()
+                .filter(run -> run.isProblem() || run.isFaultFreeFailure())
+                .map(run -> (run.isProblem() ? " It cannot run again: " : " Its request fails with no fault injected: ")
+                        + run.reason() + ".")
+                .findFirst()
+                .orElse("");
+    }
+
+    private static String describeRequestRemedy(FindingRecord finding) {
+        return " If the request " + finding.request().attributes() + " is obsolete, leave it out of the sample and accept the id "
+                + RerunTable.computeRequestId(finding.request()) + " for one campaign.";
     }
 
     /** Returns the record of {@code rerun}, a failed run of the experiment of {@code earlier}, if only its id is another. */

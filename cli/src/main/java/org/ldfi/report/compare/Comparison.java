@@ -59,7 +59,8 @@ public record Comparison(
      * @param finding this campaign's record if it has one, otherwise the baseline's
      * @param firstSeenAt the start of the first campaign, in the chain of baselines, that had the finding
      * @param explanation the evidence for {@code status}; empty if the two lists of findings show it
-     * @param rerunMissing whether the status needs a rerun, and none gave an answer
+     * @param rerunMissing whether the status needs a rerun or a search, and none gave an answer
+     * @param obsolete whether the finding's request is no longer in use, so that the next campaign does not inherit the finding
      * @param inheritedIds the other ids that this defect had in the chain of baselines, whose acceptances still cover it
      */
     public record Change(
@@ -68,9 +69,10 @@ public record Comparison(
             Instant firstSeenAt,
             String explanation,
             @OptionalKey boolean rerunMissing,
+            @OptionalKey boolean obsolete,
             @OptionalKey List<String> inheritedIds) {
         Change(Status status, FindingRecord finding, Instant firstSeenAt, String explanation) {
-            this(status, finding, firstSeenAt, explanation, false, List.of());
+            this(status, finding, firstSeenAt, explanation, false, false, List.of());
         }
 
         /** Returns the next status of this defect, whose record is now {@code newFinding}. */
@@ -79,7 +81,11 @@ public record Comparison(
             List<String> ids = Stream.concat(inheritedIds.stream(), Stream.of(finding.id()))
                     .filter(id -> !id.equals(newFinding.id()))
                     .toList();
-            return new Change(newStatus, newFinding, firstSeenAt, newExplanation, isRerunMissing, ids);
+            return new Change(newStatus, newFinding, firstSeenAt, newExplanation, isRerunMissing, false, ids);
+        }
+
+        Change markObsolete(String newExplanation) {
+            return new Change(Status.UNKNOWN, finding, firstSeenAt, newExplanation, false, true, inheritedIds);
         }
 
         /** Returns whether the finding keeps the exit code from 0, unless it is accepted. */
@@ -94,6 +100,7 @@ public record Comparison(
      * @param reason that of the run's judgement, or why its request could not run; empty if a release before 0.3.0 stored the rerun
      * @param evidenceDigest as {@code reason}
      * @param cause null if it passed, or a release before 0.4.0 stored the rerun
+     * @param searchComplete whether this stands for a complete search of the experiment's seed, request and size, and for no run
      */
     public record Rerun(
             Experiment experiment,
@@ -101,7 +108,27 @@ public record Comparison(
             boolean allFaultsInjected,
             @OptionalKey String reason,
             @OptionalKey String evidenceDigest,
-            @OptionalKey @Nullable Cause cause) {
+            @OptionalKey @Nullable Cause cause,
+            @OptionalKey boolean searchComplete) {
+        public Rerun(
+                Experiment experiment,
+                String findingId,
+                boolean allFaultsInjected,
+                String reason,
+                String evidenceDigest,
+                @Nullable Cause cause) {
+            this(experiment, findingId, allFaultsInjected, reason, evidenceDigest, cause, false);
+        }
+
+        public static Rerun ofCompleteSearch(Experiment experiment) {
+            return new Rerun(experiment, "", false, "", "", null, true);
+        }
+
+        /** Returns the record of an experiment that could not run because of {@code problem}. */
+        public static Rerun ofProblem(Experiment experiment, String problem) {
+            return new Rerun(experiment, "", false, problem, "", null);
+        }
+
         public static Rerun of(Experiment experiment, Judgement judgement, boolean allFaultsInjected) {
             return new Rerun(
                     experiment,
@@ -110,6 +137,15 @@ public record Comparison(
                     judgement.reason(),
                     StoreJson.formatDigest(judgement.evidenceDigest()),
                     judgement.cause());
+        }
+
+        boolean isProblem() {
+            return cause == null && !reason.isEmpty();
+        }
+
+        /** Returns whether the request failed without faults. */
+        public boolean isFaultFreeFailure() {
+            return cause != null && experiment.faults().size() == 0;
         }
 
         /** Returns whether this is a run of {@code other}, or a failed run of a subset of its faults. */
@@ -130,7 +166,7 @@ public record Comparison(
         Map<String, Change> changesById = new LinkedHashMap<>();
         read(baseline).or(() -> readPending(baseline)).stream()
                 .flatMap(comparison -> comparison.changes.stream())
-                .filter(change -> change.status() != Status.RESOLVED)
+                .filter(change -> change.status() != Status.RESOLVED && !change.obsolete())
                 .forEach(change -> changesById.put(change.finding().id(), change));
         for (FindingRecord finding : result.findings()) {
             Change earlier = changesById.get(finding.id());

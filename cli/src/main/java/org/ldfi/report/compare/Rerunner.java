@@ -1,5 +1,6 @@
 package org.ldfi.report.compare;
 
+import java.util.function.Function;
 import java.util.List;
 import org.ldfi.model.Experiment;
 import org.ldfi.report.compare.Comparison.Rerun;
@@ -12,4 +13,26 @@ public interface Rerunner {
      * experiment.
      */
     List<Rerun> rerunExperiments(List<Experiment> experiments);
+
+    /**
+     * Searches all fault sets for the seed and request of each experiment, up to its size. Returns the experiments of the findings,
+     * and {@link Rerun#ofCompleteSearch} for each search that finished. By default, none can run.
+     */
+    default List<Rerun> searchScopes(List<Experiment> experiments) {
+        return List.of();
+    }
+
+    static Rerunner of(Rerunner rerunner, Function<List<Experiment>, List<Rerun>> searcher) {
+        return new Rerunner() {
+            @Override
+            public List<Rerun> rerunExperiments(List<Experiment> experiments) {
+                return rerunner.rerunExperiments(experiments);
+            }
+
+            @Override
+            public List<Rerun> searchScopes(List<Experiment> experiments) {
+                return searcher.apply(experiments);
+            }
+        };
+    }
 }

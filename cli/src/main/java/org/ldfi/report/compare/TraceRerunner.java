@@ -33,9 +33,12 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
     private Optional<Rerun> judgeTrace(Trace trace) {
         Experiment experiment = trace.experiment();
         if (trace.hasInvalidRequest()) {
-            return Optional.of(new Rerun(experiment, "", false, trace.problem(), "", null));
+            return Optional.of(Rerun.ofProblem(experiment, trace.problem()));
         }
         Judgement judgement = trace.judgement();
+        if (judgement != null && hasUnfiredFault(judgement)) {
+            return Optional.of(new Rerun(experiment, "", false, "", "", null));
+        }
         boolean hasFaults = experiment.faults().size() > 0;
         if (judgement == null || !(trace.isTargetFailure() ? hasFaults : isAnswer(judgement))) {
             return Optional.empty();
@@ -60,6 +63,12 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
                 judgement,
                 trace.experiment().faults().faults().stream()
                         .allMatch(fault -> reachesFault(trace, judgement, fault))));
+    }
+
+    /** Real services give no pass for a set with a fault that met no call. */
+    private static boolean hasUnfiredFault(Judgement judgement) {
+        String flakiness = Objects.requireNonNullElse(judgement.notes(), RunNotes.NONE).flakiness();
+        return flakiness != null && flakiness.contains("did not fire");
     }
 
     /** No proxy sees a refused connection, so a crash of a real instance is reached if the run without it calls that instance. */

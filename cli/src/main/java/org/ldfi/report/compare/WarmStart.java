@@ -101,7 +101,7 @@ public final class WarmStart {
                 && record.faults().countCrashes() <= options.maxCrashes();
     }
 
-    private static Request findNearest(Request request, SearchOptions options) {
+    static Request findNearest(Request request, SearchOptions options) {
         return options.requests().stream()
                 .min(Comparator.comparingInt(sampled -> RequestDistance.countDifferences(request, sampled)))
                 .orElseThrow();

@@ -1,5 +1,7 @@
 package org.ldfi.report.trace;
 
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.TargetProvider;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,17 +23,18 @@ import org.ldfi.model.TargetException;
  * @param concurrency how many traces may be fetched at once
  * @param isEmulated whether a run takes milliseconds and has no side effects, so that a report may run what it likes
  * @param modelCalls gives every call of the target if its model is known, and otherwise none
+ * @param targets lets a campaign run on the same target; null if that is unavailable
  */
 public record TraceSource(
-        Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated, Supplier<List<CallSite>> modelCalls) {
+        Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated, Supplier<List<CallSite>> modelCalls, TargetProvider.@Nullable Factory targets) {
     /** Returns a source that runs each experiment in a fresh target. */
-    public static TraceSource ofTargets(Supplier<Target> opener, int concurrency, boolean isEmulated) {
-        return new TraceSource(experiment -> runExperiment(opener, experiment), concurrency, isEmulated, List::of);
+    public static TraceSource ofTargets(TargetProvider.Factory targets, int concurrency, boolean isEmulated) {
+        return new TraceSource(experiment -> runExperiment(targets, experiment), concurrency, isEmulated, List::of, targets);
     }
 
     /** Returns a source that runs nothing. {@code problem} is a clause that says why. */
     public static TraceSource ofUnavailableTarget(String problem) {
-        return new TraceSource(experiment -> Trace.ofProblem(experiment, problem), 1, false, List::of);
+        return new TraceSource(experiment -> Trace.ofProblem(experiment, problem), 1, false, List::of, null);
     }
 
     /** Returns a source that consults {@code recorder} first. */
@@ -42,7 +45,7 @@ public record TraceSource(
                         .orElseGet(() -> fetcher.apply(experiment)),
                 concurrency,
                 isEmulated,
-                modelCalls);
+modelCalls, targets);
     }
 
     /** Returns a source that interrupts a run when the time that {@code remainingMs} gives has passed, and then starts none. */
@@ -50,7 +53,7 @@ public record TraceSource(
         return isEmulated
                 ? this
                 : new TraceSource(
-                        experiment -> fetchWithin(experiment, remainingMs.getAsLong()), concurrency, false, modelCalls);
+                        experiment -> fetchWithin(experiment, remainingMs.getAsLong()), concurrency, false, modelCalls, targets);
     }
 
     /** The run has a thread of its own, since stopping a target cannot be interrupted. */
@@ -70,7 +73,7 @@ public record TraceSource(
     }
 
     public TraceSource withModelCalls(Supplier<List<CallSite>> newModelCalls) {
-        return new TraceSource(fetcher, concurrency, isEmulated, newModelCalls);
+        return new TraceSource(fetcher, concurrency, isEmulated, newModelCalls, targets);
     }
 
     /** Fetches the traces in parallel and reduces each at once, so that few are in memory. Results keep their order. */
@@ -87,9 +90,11 @@ public record TraceSource(
         }
     }
 
-    private static Trace runExperiment(Supplier<Target> opener, Experiment experiment) {
-        try (Target target = opener.get()) {
-            return Trace.runExperiment(target, experiment);
+    private static Trace runExperiment(TargetProvider.Factory targets, Experiment experiment) {
+        try (Target target = targets.openTarget()) {
+            Trace trace = Trace.runExperiment(target, experiment);
+            targets.checkBuild(false);
+            return trace;
         } catch (TargetException | InputException e) {
             String firstLine =
                     String.valueOf(e.getMessage()).lines().findFirst().orElse("");

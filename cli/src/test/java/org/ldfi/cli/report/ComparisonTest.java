@@ -204,11 +204,14 @@ class ComparisonTest {
     }
 
     @Test
-    void rerunThatReachesNoFaultResolvesNothing() {
+    void rerunThatReachesNoFaultIsFollowedByASearchThatFindsTheRenamedDefect() {
         String renamedMesh = DEFECTIVE_MESH.replace("store", "vault");
 
-        assertThat(runAgainstBaseline("tonight", renamedMesh, "--max-faults", 1).status())
-                .isEqualTo(Status.UNKNOWN);
+        Change change = runAgainstBaseline("tonight", renamedMesh, "--max-faults", 1);
+
+        assertThat(change.explanation()).startsWith("A search of its seed and request up to size 2");
+        assertThat(execute("report", campaigns.root().resolve("tonight")).assertExitCode(ExitCode.FINDINGS).out())
+                .contains("1 new", "vault");
     }
 
     @Test

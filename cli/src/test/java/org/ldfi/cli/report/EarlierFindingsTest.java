@@ -127,7 +127,33 @@ class EarlierFindingsTest {
         Run tuesday = campaigns.runMesh(
                 "tuesday", mesh.formatted("phone", 5), "--max-faults", 2, "--baseline", monday.path());
 
-        assertThat(tuesday.invocation().out()).contains("1 unknown, 0 resolved");
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .contains("0 new, 1 ongoing, 0 unknown, 0 resolved");
+        execute("replay", tuesday.path(), getFindingId(monday)).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void defectOfACommandWhoseFaultsHaveMovedStillFails() {
+        Run monday = runCommand("monday", "error", 2);
+
+        Run tuesday = runCommand("tuesday", "moved", 1, "--baseline", monday.path());
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out()).contains("0 new, 1 ongoing");
+    }
+
+    @Test
+    void findingWhoseCallWasRemovedIsResolvedByASearch() {
+        String mesh = """
+                version: 1
+                entry: {call: shop.pay, attempts: 2, timeout_ms: 900}
+                services: {shop: {replicas: 2, endpoints: {pay: {steps: [%s]}}}, bank: {endpoints: {get: {}}}}
+                """;
+        Run monday = campaigns.runMesh("monday", mesh.formatted("{call: bank.get, timeout_ms: 50}"), "--max-faults=1");
+
+        Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(""), "--max-faults=0", "--baseline", monday.path());
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.OK).out()).contains("0 unknown, 1 resolved");
+        execute("report", tuesday.path()).assertExitCode(ExitCode.OK);
     }
 
     @Test
@@ -177,7 +203,7 @@ class EarlierFindingsTest {
     }
 
     @Test
-    void rerunWhoseRequestFailsWithoutFaultsDoesNotBlameItsFaults() {
+    void requestThatFailsWithoutFaultsFailsTheBuildUntilItIsDeclaredObsolete() {
         String mesh = """
                 version: 1
                 entry: {call: shop.pay, timeout_ms: 900}
@@ -190,10 +216,18 @@ class EarlierFindingsTest {
         Run tuesday =
                 campaigns.runMesh("tuesday", mesh.formatted("b", 0), "--max-faults=0", "--baseline", monday.path());
 
-        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
-                .contains("1 new, 0 ongoing, 1 unknown");
-        assertThat(tuesday.readPageData().at("/absent_findings/0/change/finding/faults"))
-                .hasToString("[]");
+        String output = tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out();
+        assertThat(output).contains("0 new, 0 ongoing, 1 unknown", "fails with no fault injected");
+        Path acceptance = writeAcceptance(output.replaceAll("(?s).*accept the id (\\w+).*", "$1"));
+        // The defect remains for the other request, so the entry must not close its finding.
+        assertThat(execute("report", tuesday.path(), "--accepted", acceptance).assertExitCode(ExitCode.FINDINGS).out())
+                .contains("0 new, 1 ongoing");
+
+        String fixed = mesh.formatted("b", 0).replace("timeout_ms", "attempts: 2, timeout_ms").replace("{endpoints", "{replicas: 2, endpoints");
+        Run wednesday = campaigns.runMesh("wednesday", fixed, "--max-faults=0", "--baseline", monday.path(), "--accepted", acceptance);
+        wednesday.invocation().assertExitCode(ExitCode.OK);
+        Run thursday = campaigns.runMesh("thursday", fixed, "--max-faults=0", "--baseline", wednesday.path());
+        assertThat(thursday.invocation().assertExitCode(ExitCode.OK).out()).contains("0 unknown, 0 resolved");
     }
 
     @Test

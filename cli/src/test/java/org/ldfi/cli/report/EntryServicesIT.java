@@ -66,12 +66,12 @@ class EntryServicesIT {
     void rerunResolvesACrashOnlyIfTheInstanceIsStillCalled() {
         Run baseline = runCampaign("{service: shop, path: /required/stock}", "shop", "stock");
 
-        assertThat(rerunBaseline(baseline, "fixed", "/optional/stock")).contains("0 unknown, 1 resolved");
-        assertThat(rerunBaseline(baseline, "uncalled", "/item")).contains("1 unknown, 0 resolved");
+        assertThat(rerunBaseline(baseline, "fixed", "/optional/stock")).contains("0 unknown, 1 resolved", "ran again and passed");
+        assertThat(rerunBaseline(baseline, "uncalled", "/item")).contains("0 unknown, 1 resolved", "A search of its seed and request");
     }
 
     @Test
-    void findingWhoseRequestIsNoLongerValidIsUnknownAndFailsNoBuild() {
+    void findingWhoseRequestCannotBeSentIsClosedAndOneWhoseRequestFailsIsNot() {
         Path baseline = runRequest("baseline", "required", "callee", "stock", "--max-faults=1")
                 .path();
 
@@ -80,8 +80,8 @@ class EntryServicesIT {
 
         assertThat(renamed.invocation().assertExitCode(ExitCode.OK).out())
                 .containsIgnoringWhitespaces("1 unknown, 0 resolved", "uses the attribute 'service'");
-        assertThat(obsolete.invocation().assertExitCode(ExitCode.OK).out())
-                .containsIgnoringWhitespaces("1 unknown, 0 resolved", "with no fault injected");
+        assertThat(obsolete.invocation().assertExitCode(ExitCode.INCOMPLETE).out())
+                .containsIgnoringWhitespaces("1 unknown, 0 resolved", "with no fault injected", "accept the id");
     }
 
     @Test
@@ -90,9 +90,8 @@ class EntryServicesIT {
     }
 
     @Test
-    @ExpectedFailure
     void rerunWhoseCallWasRemovedFailsNoBuild() {
-        assertThat(runAfterRemovingTheCall(0)).contains("1 unknown, 0 resolved");
+        assertThat(runAfterRemovingTheCall(0)).contains("0 unknown, 1 resolved");
     }
 
     private String runAfterRemovingTheCall(int maxFaults) {

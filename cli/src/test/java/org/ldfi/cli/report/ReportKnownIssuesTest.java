@@ -43,29 +43,6 @@ class ReportKnownIssuesTest {
 
     @Test
     @ExpectedFailure
-    void unchangedDefectWhoseRerunMissesItsFaultsFailsTheBuild() {
-        String mesh = """
-                version: 1
-                entry: {call: gateway.play, attempts: 3, timeout_ms: 900}
-                requests: [{device: %s}]
-                services:
-                  drm: {replicas: %d, endpoints: {get: {}}}
-                  gateway:
-                    replicas: 3
-                    endpoints: {play: {steps: [{call: drm.get, when: {attribute: device, in: [tv]}, attempts: 2, timeout_ms: 50}]}}
-                """;
-        Run monday = campaigns.runMesh("monday", mesh.formatted("tv", 2), "--max-faults=2");
-
-        Run tuesday =
-                campaigns.runMesh("tuesday", mesh.formatted("phone", 5), "--max-faults=2", "--baseline", monday.path());
-
-        assertThat(tuesday.invocation().exitCode())
-                .as(tuesday.invocation().out())
-                .isIn(ExitCode.FINDINGS, ExitCode.INCOMPLETE);
-    }
-
-    @Test
-    @ExpectedFailure
     void anotherResultAfterTheSameFailedCallHasAnotherId() {
         String program = """
                 from ldfi_plain import serve_handlers

@@ -1,0 +1,20 @@
+package org.ldfi.cli;
+
+import java.util.Map;
+import java.util.function.Supplier;
+import org.ldfi.campaign.TargetProvider;
+import org.ldfi.model.Target;
+import org.ldfi.targets.TargetFactory;
+
+/** The targets of an embedded campaign. Closing them leaves {@code factory} open, for the reports. */
+public record LocalTargets(TargetFactory factory, Supplier<Target> opener) implements TargetProvider.Factory {
+    @Override
+    public Target openTarget() {
+        return opener.get();
+    }
+
+    @Override
+    public Map<String, String> checkBuild(boolean isUnversioned) {
+        return factory.checkBuild(isUnversioned);
+    }
+}
