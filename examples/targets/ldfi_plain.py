@@ -21,8 +21,8 @@ Json = dict[str, Any]
 class Promises:
     """Declares that handlers use only their `Context`, and share nothing but the counters in `state`.
 
-    `check` runs after a run whose client returned "pass", reads only the counters in `checked_state`, and returns
-    "pass" or the reason for a failure. ldfi may then predict fault sets without running them.
+    `check` runs after every whole run, reads only the counters in `checked_state`, and returns "pass" or the reason
+    for a failure. ldfi may then predict fault sets without running them.
     """
 
     state: Sequence[str] = ()
@@ -184,16 +184,24 @@ def run_handler(invocation: Invocation, request: str, path_prefix: str, start_ms
     return context.span.set_result(result, context._time_ms)
 
 
-def run_invocation(invocation: Invocation, request: str) -> Span:
-    """Repeats the run until its tests have read its own additions. Each pass is right for longer than the last."""
+def run_invocation(invocation: Invocation, request: str) -> tuple[Span, str | None]:
+    """Returns the root span, and a reason if both the client and the final check fail.
+
+    Repeats the run until its tests have read its own additions. Each pass is right for longer than the last.
+    """
     root = run_handler(invocation, request, "", 0)
     if invocation.has_read_counter and invocation.additions != invocation.known_additions:
         next_pass = replace(invocation, state=Counter(), known_additions=invocation.additions, additions=[])
         return run_invocation(next_pass, request)
     check = invocation.promises and invocation.promises.check
-    if check and invocation.mode == "whole-run" and root.result == "pass":
+    if not check or invocation.mode != "whole-run":
+        return root, None
+    if root.result == "pass":
         root.result = check(FinalCounts(invocation, root))
-    return root
+        return root, None
+    # The spans of a failed client stay as they are, so the tests go to a span that is not reported.
+    verdict = check(FinalCounts(invocation, Span("internal", "check", root.end_ms)))
+    return root, None if verdict == "pass" else f"{root.result}; final check: {verdict}"
 
 
 def serve_handlers(
@@ -207,10 +215,10 @@ def serve_handlers(
         stubs, mode = message.get("stubs", {}), message.get("mode", "whole-run")
         invocation = Invocation(handlers, Counter(), frozenset(message["faults"]), stubs, mode, promises, true_tests)
         request = message["callee"]["input"] if "callee" in message else json.dumps(["client", message["request"]])
-        root = run_invocation(invocation, request)
+        root, reason = run_invocation(invocation, request)
         encoder = Encoder()
         spans = [encoder.encode_span(span, parent) for span, parent in root.walk_tree()]
-        return {"outcome": "pass" if root.result == "pass" else "fail", **build, "spans": spans}
+        return {"outcome": "pass" if root.result == "pass" else "fail", "reason": reason, **build, "spans": spans}
 
     declarations: Json = {"probes": True}
     if promises is not None:

@@ -57,13 +57,27 @@ final class AcceptanceTable {
                 .toList()) {
             String entryId = ExceededMaximum.removeCounter(finding.cause()).computeId();
             List<String> ids = new ArrayList<>(List.of(finding.id(), entryId));
-            Stream.ofNullable(changesById.get(finding.id())).forEach(change -> ids.addAll(change.inheritedIds()));
+            Change change = changesById.get(finding.id());
+            String formerProblemId = ProblemGroups.computeFormerProblemId(finding.cause());
+            if (change != null && !change.inheritedIds().isEmpty()) {
+                ids.addAll(change.inheritedIds());
+                ids.add(formerProblemId);
+            }
             Stream.ofNullable(renamedIdsById.get(entryId))
                     .filter(id -> !findingIds.contains(id))
                     .forEach(ids::add);
             ids.addAll(problems.listProblemIds(finding));
             usedIds.addAll(ids);
-            for (String id : finding.cause().listFormerIds()) {
+            if (finding.faults().size() == 0) {
+                ids.stream()
+                        .map(acceptancesById::get)
+                        .filter(Objects::nonNull)
+                        .forEach(acceptance -> ambiguousAcceptancesByFindingId.putIfAbsent(finding.id(), acceptance));
+                ids.clear();
+                ids.add(Acceptance.computeFaultFreeId(finding));
+                usedIds.addAll(ids);
+            }
+            for (String id : finding.cause().withFormerId(formerProblemId).listFormerIds()) {
                 Acceptance ambiguous = acceptancesById.get(id);
                 if (ambiguous != null
                         && !findingIds.contains(id)
@@ -72,7 +86,7 @@ final class AcceptanceTable {
                     usedIds.add(id);
                 }
             }
-            if (hasTwoDefects(finding)
+            if (hasTwoDefects(finding) && finding.faults().size() > 0
                     && ProblemGroups.findCounterFinding(finding, findings)
                             .filter(this::isAccepted)
                             .isEmpty()) {

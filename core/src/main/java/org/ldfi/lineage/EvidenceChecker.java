@@ -114,7 +114,10 @@ public final class EvidenceChecker {
         // One missing fallback gives 500 under one fault and 504 under another, so an error status is no effect.
         boolean isErrorStatus = root.getResult().equals(Results.FAIL)
                 && ERROR_STATUS.matcher(reason).lookingAt();
-        if (evidence.notes() == null || (!isUnexplained && isErrorStatus)) {
+        if (evidence.notes() == null) {
+            return ClientResult.addReason(cause, path, evidence.structured(), reason);
+        }
+        if (!isUnexplained && isErrorStatus) {
             return cause;
         }
         // The spans of real services show no check and no degraded response, so the cause is the failed call together

@@ -22,7 +22,7 @@ final class FailureTracer {
     private static final Set<String> IMPAIRED_RESULTS = Set.of("degraded", "invalid");
 
     /** The name of the root's child that holds the telemetry steps of a mesh. */
-    private static final String TELEMETRY_SPAN = "(telemetry)";
+    static final String TELEMETRY_SPAN = "(telemetry)";
 
     private final List<TraceNode> path = new ArrayList<>();
     private final List<String> endpoints = new ArrayList<>();

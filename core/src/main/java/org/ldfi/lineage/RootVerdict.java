@@ -30,12 +30,14 @@ final class RootVerdict {
         }
         // The client may have recovered from the failed call, so the result can be another defect than that call's.
         boolean isVerdict = !tests.isEmpty() || result.equals(Results.FINAL_CHECK_FAILED) || result.equals("invalid");
-        return isVerdict && !result.equals(source.getResult())
-                ? cause.refine(
-                        cause.service(),
-                        cause.subject(),
-                        cause.mechanism() + FailurePath.EFFECT_SEPARATOR + EvidenceChecker.removeNumbers(result))
-                : cause;
+        if (isVerdict && !result.equals(source.getResult())) {
+            return cause.refine(
+                    cause.service(),
+                    cause.subject(),
+                    cause.mechanism() + FailurePath.EFFECT_SEPARATOR + ClientResult.maskResult(result));
+        }
+        // The endpoint of a failed export holds the result already.
+        return source.getName().equals(FailureTracer.TELEMETRY_SPAN) ? cause : ClientResult.addResult(cause, result);
     }
 
     /** Tests of one stage have no order. If {@code result} names a counter, its highest threshold is taken as the last one tested. */

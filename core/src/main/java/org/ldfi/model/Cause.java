@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     for the client and for a counter, and null if a release before 0.4.0 stored the cause
  * @param subject the step or counter
  * @param mechanism how it failed, such as {@code timeout -> error}
+ * @param result what the client of a target command reported after the failure, without ids and times; otherwise empty
  * @param formerId the first of {@link #listFormerIds}
  * @param otherIds the rest of them
  */
@@ -25,19 +26,21 @@ public record Cause(
         @Nullable String endpoint,
         String subject,
         String mechanism,
+        String result,
         @Nullable String formerId,
         List<String> otherIds) {
     public Cause(Outcome kind, String service, String subject, String mechanism) {
-        this(kind, service, "", subject, mechanism, null, List.of());
+        this(kind, service, "", subject, mechanism, "", null, List.of());
     }
 
     /**
-     * Returns 12 hexadecimal digits that depend only on the service, endpoint, subject and mechanism. The kind is left out,
+     * Returns 12 hexadecimal digits that depend only on the service, endpoint, subject, mechanism and result. The kind is left out,
      * because one failed export loses spans under some fault sets and has none to lose under others.
      */
     public String computeId() {
         String key = String.join("\0", service, subject, mechanism)
-                + (endpoint == null || endpoint.isEmpty() ? "" : "\0" + endpoint);
+                + (endpoint == null || endpoint.isEmpty() ? "" : "\0" + endpoint)
+                + (result.isEmpty() ? "" : "\0\0" + result);
         UUID digest = UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8));
         return HexFormat.of().toHexDigits(digest.getMostSignificantBits() >>> 16, 12);
     }
@@ -57,13 +60,13 @@ public record Cause(
 
     /** Returns a more exact cause of the same failure in the same endpoint, which remembers the ids of this one. */
     public Cause refine(String newService, String newSubject, String newMechanism) {
-        return refine(new Cause(kind, newService, endpoint, newSubject, newMechanism, null, List.of()));
+        return refine(new Cause(kind, newService, endpoint, newSubject, newMechanism, result, null, List.of()));
     }
 
     /** Returns {@code exact} with the kind of this cause, and with its ids as further former ids. */
     public Cause refine(Cause exact) {
         Cause refined =
-                new Cause(kind, exact.service, exact.endpoint, exact.subject, exact.mechanism, formerId, otherIds);
+                new Cause(kind, exact.service, exact.endpoint, exact.subject, exact.mechanism, exact.result, formerId, otherIds);
         if (!refined.equals(this)) {
             refined = refined.withFormerId(computeId());
         }
@@ -74,25 +77,29 @@ public record Cause(
     }
 
     public Cause refineEndpoint(String newEndpoint) {
-        return refine(new Cause(kind, service, newEndpoint, subject, mechanism, null, List.of()));
+        return refine(new Cause(kind, service, newEndpoint, subject, mechanism, result, null, List.of()));
+    }
+
+    public Cause refineResult(String newResult) {
+        return refine(new Cause(kind, service, endpoint, subject, mechanism, newResult, null, List.of()));
     }
 
     /** Returns this cause with {@code id} as the last of its former ids, unless it is one already. */
     public Cause withFormerId(String id) {
         if (formerId == null) {
-            return new Cause(kind, service, endpoint, subject, mechanism, id, otherIds);
+            return new Cause(kind, service, endpoint, subject, mechanism, result, id, otherIds);
         }
         List<String> ids = Stream.concat(otherIds.stream(), Stream.of(id)).toList();
         return listFormerIds().contains(id)
                 ? this
-                : new Cause(kind, service, endpoint, subject, mechanism, formerId, ids);
+                : new Cause(kind, service, endpoint, subject, mechanism, result, formerId, ids);
     }
 
     public Cause withoutFormerIds() {
-        return new Cause(kind, service, endpoint, subject, mechanism, null, List.of());
+        return new Cause(kind, service, endpoint, subject, mechanism, result, null, List.of());
     }
 
     public Cause withKind(Outcome newKind) {
-        return new Cause(newKind, service, endpoint, subject, mechanism, formerId, otherIds);
+        return new Cause(newKind, service, endpoint, subject, mechanism, result, formerId, otherIds);
     }
 }

@@ -311,7 +311,8 @@ public final class SolverCodec {
                 .setService(cause.service())
                 .setSubject(cause.subject())
                 .setMechanism(cause.mechanism())
-                .addAllOtherIds(cause.otherIds());
+                .setResult(cause.result())
+.addAllOtherIds(cause.otherIds());
         if (cause.endpoint() != null) {
             builder.setEndpoint(cause.endpoint());
         }
@@ -327,7 +328,7 @@ public final class SolverCodec {
                 message.getService(),
                 message.hasEndpoint() ? message.getEndpoint() : null,
                 message.getSubject(),
-                message.getMechanism(),
+                message.getMechanism(), message.getResult(),
                 message.hasFormerId() ? message.getFormerId() : null,
                 List.copyOf(message.getOtherIdsList()));
     }

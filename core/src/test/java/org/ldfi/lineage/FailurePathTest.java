@@ -125,7 +125,7 @@ class FailurePathTest {
 
         assertThat(cause)
                 .isEqualTo(
-                        createViolation("front", "db", "no attempt succeeded").refineEndpoint("front"));
+                        createViolation("front", "db", "no attempt succeeded").refineEndpoint("front").refineResult("status _"));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.ldfi.report.compare;
 
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.model.Cause;
 import java.time.LocalDate;
 
 /**
@@ -8,6 +10,11 @@ import java.time.LocalDate;
  * @param expires the last day, in UTC, on which it applies
  */
 public record Acceptance(String id, String reason, String owner, LocalDate expires) {
+    /** Returns the only id that accepts {@code finding} if it needs no fault, and so keeps every fault set from being tested. */
+    public static String computeFaultFreeId(FindingRecord finding) {
+        return new Cause(finding.kind(), "", "no faults", finding.id()).computeId();
+    }
+
     public boolean isExpired(LocalDate today) {
         return today.isAfter(expires);
     }

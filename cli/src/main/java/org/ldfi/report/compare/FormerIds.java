@@ -1,5 +1,6 @@
 package org.ldfi.report.compare;
 
+import org.ldfi.lineage.ClientResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,9 +72,11 @@ final class FormerIds {
         return earlier.cause().hasEarlierFormat() && hasFormerId(finding, earlier);
     }
 
-    /** Returns whether {@code exact} has the id of {@code coarse} as a former id, and the same kind of effect. */
+    /** Returns whether {@code exact} has the id of {@code coarse} as a former id, the same result and the same kind of effect. */
     static boolean hasFormerId(FindingRecord exact, FindingRecord coarse) {
         return exact.cause().listFormerIds().contains(coarse.id())
+                && (exact.cause().result().equals(coarse.cause().result())
+                        || exact.cause().result().equals(ClientResult.maskResult(coarse.reason())))
                 && (ProblemGroups.getKind(exact) == ProblemGroups.getKind(coarse)
                         || exact.reason().equals(coarse.reason()));
     }

@@ -30,7 +30,8 @@ public final class CauseSentence {
     public static String formatTitle(Cause cause) {
         return (cause.service().isEmpty() ? "" : cause.service() + " / ") + cause.subject() + ": "
                 + ResultText.describeReason(cause.mechanism())
-                + (cause.endpoint() == null || cause.endpoint().isEmpty() ? "" : " (in " + cause.endpoint() + ")");
+                + (cause.endpoint() == null || cause.endpoint().isEmpty() ? "" : " (in " + cause.endpoint() + ")")
+                + (cause.result().isEmpty() ? "" : "; result: " + cause.result());
     }
 
     /** Returns a sentence such as {@code When drm-standby.2 is down, every attempt of call tv-cert in drm fails.} */

@@ -1,5 +1,6 @@
 package org.ldfi.report.format;
 
+import org.ldfi.report.problem.ProblemGroups;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -90,10 +91,19 @@ public final class FindingText {
         if (acceptance == null) {
             return "";
         }
-        if (!entry.accepted() && entry.finding().cause().listFormerIds().contains(acceptance.id())) {
+        FindingRecord finding = entry.finding();
+        String faultFreeId = Acceptance.computeFaultFreeId(finding);
+        if (finding.faults().size() == 0 && !acceptance.id().equals(faultFreeId)) {
+            return "not accepted: the entry " + acceptance.id() + " (owner " + acceptance.owner()
+                    + ") does not cover a failure without faults, which leaves the request untested; to accept that, add the id "
+                    + faultFreeId;
+        }
+        boolean isFormerProblem = !finding.cause().result().isEmpty()
+                && acceptance.id().equals(ProblemGroups.computeFormerProblemId(finding.cause()));
+        if (!entry.accepted() && (isFormerProblem || finding.cause().listFormerIds().contains(acceptance.id()))) {
             return "not accepted: renew the entry " + acceptance.id() + " (owner " + acceptance.owner()
                     + "), whose id several defects can share; if it was written for this one, change its id to "
-                    + entry.finding().id();
+                    + (isFormerProblem ? ProblemGroups.computeOwnProblemId(finding) : finding.id());
         }
         return (entry.accepted() ? "accepted until " : "acceptance expired on ") + acceptance.expires() + " (owner "
                 + acceptance.owner() + "): " + acceptance.reason();

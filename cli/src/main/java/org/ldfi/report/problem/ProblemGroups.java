@@ -102,6 +102,11 @@ public final class ProblemGroups {
                 .toList();
     }
 
+    /** Returns the id that releases before 0.4.0 gave the problem of {@code cause}, whatever the client's result. */
+    public static String computeFormerProblemId(Cause cause) {
+        return ProblemKey.of(cause).withResult("").computeId();
+    }
+
     /** Returns {@code findings} with the first of each problem moved to the front, broken invariants before the others. */
     public List<FindingRecord> sortByProblem(List<FindingRecord> findings) {
         List<FindingRecord> firstFindings = groupFindings(findings).values().stream()
@@ -172,7 +177,7 @@ public final class ProblemGroups {
             return ProblemKey.of(finding.cause());
         }
         ProblemKey key = getOwnKey(finding);
-        return key.kind() == ProblemKind.UNHANDLED_CALLS ? ProblemKey.ofCalls(findCoveringService(key.service())) : key;
+        return key.kind() == ProblemKind.UNHANDLED_CALLS ? ProblemKey.ofCalls(findCoveringService(key.service())).withResult(key.result()) : key;
     }
 
     private String findCoveringService(String service) {

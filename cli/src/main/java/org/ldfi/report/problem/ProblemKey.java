@@ -14,8 +14,9 @@ import org.ldfi.model.Results;
  * @param service empty for the client or, on real services, for the service that receives the request
  * @param subject a step, call or counter; empty if the problem is about any call of {@code service}
  * @param detail what separates two problems of one subject; often empty
+ * @param result that of the {@link Cause}, so that accepting a clean failure does not accept a wrong answer
  */
-record ProblemKey(ProblemKind kind, String service, String subject, String detail) {
+record ProblemKey(ProblemKind kind, String service, String subject, String detail, String result) {
     /** As many digits as give a problem's id the length of a finding's. */
     private static final int ID_DIGIT_COUNT = 10;
 
@@ -23,7 +24,19 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
     private static final Pattern CLEAN_FAILURE = Pattern.compile(
             "the response has status (?![123])|the connection closed|entry (result is )?(error|timeout|unavailable)(?!, and counter)");
 
+    private ProblemKey(ProblemKind kind, String service, String subject, String detail) {
+        this(kind, service, subject, detail, "");
+    }
+
     static ProblemKey of(Cause cause) {
+        return ofOrigin(cause).withResult(cause.result());
+    }
+
+    ProblemKey withResult(String newResult) {
+        return new ProblemKey(kind, service, subject, detail, newResult);
+    }
+
+    private static ProblemKey ofOrigin(Cause cause) {
         String service = cause.service();
         String subject = cause.subject();
         String mechanism = cause.mechanism();
@@ -91,7 +104,7 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
     }
 
     String computeId() {
-        String digest = new Cause(Outcome.VIOLATION, service, subject, kind.name() + " " + detail).computeId();
+        String digest = new Cause(Outcome.VIOLATION, service, subject, kind.name() + " " + detail).refineResult(result).computeId();
         return Problem.ID_PREFIX + digest.substring(0, ID_DIGIT_COUNT);
     }
 }

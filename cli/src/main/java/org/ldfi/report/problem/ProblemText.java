@@ -31,6 +31,10 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
     }
 
     String formatTitle() {
+        return describeKind() + (key.result().isEmpty() ? "" : " (" + key.result() + ")");
+    }
+
+    private String describeKind() {
         String service = getServiceName();
         String reason = ResultText.describeReason(findings.get(0).reason());
         return switch (key.kind()) {

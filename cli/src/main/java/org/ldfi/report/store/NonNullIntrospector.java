@@ -24,7 +24,7 @@ final class NonNullIntrospector extends JacksonAnnotationIntrospector {
     /** The model cannot use this package's annotation. */
     private static final Map<Class<?>, Set<String>> OPTIONAL_MODEL_KEYS = Map.of(
             Cause.class,
-            Set.of("endpoint", "formerId", "otherIds"),
+            Set.of("endpoint", "result", "formerId", "otherIds"),
             Experiment.class,
             Set.of("probeId"),
             SearchOptions.class,

@@ -43,49 +43,6 @@ class ReportKnownIssuesTest {
 
     @Test
     @ExpectedFailure
-    void anotherResultAfterTheSameFailedCallHasAnotherId() {
-        String program = """
-                from ldfi_plain import serve_handlers
-
-                def run_client(context):
-                    return "pass" if context.call_instance("pay", "bank.0", 50) == "ok" else "%s"
-
-                serve_handlers({"client": run_client, "bank": lambda context: "ok"})
-                """;
-
-        assertThat(listFindingIds("wrong", program.formatted("shipped without payment"), "whole-run"))
-                .doesNotContainAnyElementsOf(
-                        listFindingIds("clean", program.formatted("payment refused"), "whole-run"));
-    }
-
-    @Test
-    @ExpectedFailure
-    void finalCheckNamesADoubleChargeInAFailedRequest() {
-        String program = """
-                from ldfi_plain import Promises, serve_handlers
-
-                def run_client(context):
-                    if context.call_instance("pay", "bank.0", 50) == "ok":
-                        return "pass"
-                    context.call_instance("retry", "bank.1", 50)
-                    return "not paid"
-
-                def check_counts(counts):
-                    return "charged twice" if counts.has_at_least("charges", 2) else "pass"
-
-                serve_handlers(
-                    {"client": run_client, "bank": lambda context: context.add_to_counter("add", "charges") or "ok"},
-                    promises=Promises(state=["charges"], check=check_counts, checked_state=["charges"]),
-                )
-                """;
-
-        assertThat(listFindings("out", program, "whole-run"))
-                .map(FindingRecord::reason)
-                .anyMatch(reason -> reason.contains("charged twice"));
-    }
-
-    @Test
-    @ExpectedFailure
     void causeThatOnlyTheInferredSearchSeesHasOneIdInBothSearches() {
         String program =
                 DistinctDefectsTest.BUDGET_TARGET.replace("LAST_STEP", "context.call_instance('log', 'log.0', 20)");

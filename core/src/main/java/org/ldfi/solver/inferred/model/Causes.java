@@ -1,5 +1,6 @@
 package org.ldfi.solver.inferred.model;
 
+import org.ldfi.lineage.ClientResult;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -39,7 +40,8 @@ public final class Causes {
     /** Returns the cause of the failing whole run {@code client}. */
     public static Cause findCause(Execution client) {
         if (!client.value.equals(Results.PASS)) {
-            return ExceededMaximum.addCounter(new Causes(client).followResult(), client.getValue());
+            return ExceededMaximum.addCounter(
+                    ClientResult.addResult(new Causes(client).followResult(), client.value + client.checkSuffix), client.getValue());
         }
         if (client.finalTests.isEmpty()) {
             return new Cause(Outcome.VIOLATION, "", "final check", "returned " + client.getValue());

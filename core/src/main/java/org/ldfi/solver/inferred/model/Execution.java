@@ -28,6 +28,8 @@ public final class Execution {
     /** For the client of a whole run: the result of the final check, if that check applies. */
     @Nullable
     String checkResult;
+    /** For a failed client of a whole run: what the final check adds to its result in the cause. No span shows it. */
+    String checkSuffix = "";
 
     /** An attempt that the handler decided to make. Times are absolute. */
     public static final class Attempt {

@@ -1,5 +1,6 @@
 package org.ldfi.solver.inferred.model;
 
+import org.ldfi.lineage.ClientResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -38,6 +39,8 @@ public final class Simulation {
             simulation.runFinalCheck(execution);
         } else if (invocation.mode() == Invocation.Mode.WHOLE_RUN && execution.value.startsWith(Results.ENTRY_PREFIX)) {
             simulation.checkMaxima(execution);
+        } else if (invocation.mode() == Invocation.Mode.WHOLE_RUN) {
+            simulation.checkAfterFailure(execution);
         }
         return execution;
     }
@@ -48,6 +51,15 @@ public final class Simulation {
             check = runFinalTest(client, branch) ? branch.ifTrue() : branch.ifFalse();
         }
         client.checkResult = ((FinalCheck.Verdict) check).result();
+    }
+
+    private void checkAfterFailure(Execution client) {
+        FinalCheck check = client.site.getHandler().getFinalCheck();
+        while (check instanceof FinalCheck.Branch branch) {
+            check = evaluateTest(client, branch.name(), branch.test(), Long.MAX_VALUE) ? branch.ifTrue() : branch.ifFalse();
+        }
+        String verdict = ((FinalCheck.Verdict) check).result();
+        client.checkSuffix = verdict.equals(Results.PASS) ? "" : ClientResult.CHECK_SEPARATOR + verdict;
     }
 
     /** After a failed entry, a mesh skips the minima of its final check, and an exceeded maximum extends the client's result. */

@@ -1,0 +1,138 @@
+package org.ldfi.cli.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.report.Campaigns.execute;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.report.problem.Problem;
+import org.ldfi.report.store.FindingRecord;
+
+/** The acceptance of a finding or a problem covers no worse outcome of the same faults. */
+@Timeout(240)
+class AcceptanceScopeTest {
+    private static final String RESULT_TARGET = """
+            from ldfi_plain import Promises, serve_handlers
+
+            def run_client(context):
+                result = context.call_instance("pay", "bank.0", 50)
+                return "pass" if result == "ok" else f"%s"
+
+            serve_handlers({"client": run_client, "bank": lambda context: "ok"}, promises=Promises())
+            """;
+
+    private static final String CHARGE_TARGET = """
+            from ldfi_plain import Promises, serve_handlers
+
+            def run_client(context):
+                if context.call_instance("pay", "bank.0", 50) == "ok":
+                    return "pass"
+                %s
+                return "not paid"
+
+            def check_counts(counts):
+                return "charged twice" if counts.has_at_least("charges", 2) else "pass"
+
+            serve_handlers(
+                {"client": run_client, "bank": lambda context: context.add_to_counter("add", "charges") or "ok"},
+                promises=Promises(state=["charges"], check=check_counts, checked_state=["charges"]),
+            )
+            """;
+
+    private Campaigns campaigns;
+
+    @BeforeEach
+    void createCampaigns(@TempDir Path root) {
+        campaigns = new Campaigns(root);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"whole-run", "inferred"})
+    void acceptedCleanFailureDoesNotCoverAnotherResultAfterTheSameCall(String search) {
+        Run clean = runCommand("clean", RESULT_TARGET.formatted("payment refused"), search);
+
+        Run wrong = runCommand("wrong", RESULT_TARGET.formatted("shipped without payment"), search);
+
+        reportWithAcceptances(wrong, clean).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
+    void timesIdsAndFaultKindsInAResultDoNotChangeTheId() {
+        Run monday = runCommand(
+                "monday",
+                RESULT_TARGET.formatted("{result} in run 9f3a1c7e-22b0 at 2027-01-09T01:02:03Z (Sat Jan  9)"),
+                "whole-run");
+
+        Run tuesday = runCommand(
+                "tuesday",
+                RESULT_TARGET.formatted("{result} in run abcdefab-c1de at 2027-02-10T11:12:13Z (Wed Feb 10)"),
+                "whole-run");
+
+        assertThat(listFindingIds(tuesday)).hasSize(1).isEqualTo(listFindingIds(monday));
+    }
+
+    @Test
+    void doubleChargeInAFailedRequestHasItsOwnIdInBothSearches() {
+        Run clean = runCommand("clean", CHARGE_TARGET.formatted("pass"), "whole-run");
+        String program = CHARGE_TARGET.formatted("context.call_instance('retry', 'bank.1', 50)");
+
+        Run wholeRun = runCommand("whole-run", program, "whole-run");
+        Run inferred = runCommand("inferred", program, "inferred");
+
+        assertThat(wholeRun.readResult().findings())
+                .map(FindingRecord::reason)
+                .containsExactlyInAnyOrder("not paid", "not paid; final check: charged twice");
+        assertThat(listFindingIds(inferred)).containsExactlyInAnyOrderElementsOf(listFindingIds(wholeRun));
+        reportWithAcceptances(wholeRun, clean).assertExitCode(ExitCode.FINDINGS);
+        reportWithAcceptances(inferred, clean).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
+    void failureWithoutFaultsNeedsAnEntryOfItsOwn() {
+        String mesh = """
+                version: 1
+                entry: {call: drm.get, timeout_ms: %d}
+                services: {drm: {endpoints: {get: {latency_ms: 10}}}}
+                """;
+        Run monday = campaigns.runMesh("monday", mesh.formatted(50), "--max-faults=1");
+        Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(5), "--max-faults=1");
+
+        String output = reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS).out();
+
+        String id = output.replaceAll("(?s).*add the id (\\w+).*", "$1");
+        execute("report", tuesday.path(), "--accepted", writeAcceptances(Stream.of(id))).assertExitCode(ExitCode.OK);
+    }
+
+    /** Reports {@code run} against {@code baseline}, with all findings and problems of that baseline accepted. */
+    private CommandResult reportWithAcceptances(Run run, Run baseline) {
+        Path file = writeAcceptances(Stream.concat(
+                listFindingIds(baseline).stream(), baseline.readProblems().stream().map(Problem::id)));
+        return execute("report", run.path(), "--baseline", baseline.path(), "--accepted", file);
+    }
+
+    private Path writeAcceptances(Stream<String> ids) {
+        List<String> entries = ids.map("{id: '%s', reason: Known., owner: shop, expires: 2999-01-01}"::formatted).toList();
+        return campaigns.writeFile("accepted.yaml", "{version: 1, accepted: " + entries + "}");
+    }
+
+    private static List<String> listFindingIds(Run run) {
+        return run.readResult().findings().stream().map(FindingRecord::id).toList();
+    }
+
+    private Run runCommand(String name, String program, String search) {
+        String command = "PYTHONPATH=examples/targets python3 -B " + campaigns.writeFile(name + ".py", program);
+        Run run = campaigns.run(name, "--target-command", command, "--max-faults=1", "--search", search);
+        assertThat(run.readResult().scope().search()).isEqualTo(search);
+        return run;
+    }
+}
