@@ -5,10 +5,16 @@ import hashlib
 import importlib.util
 import json
 import sys
+import sysconfig
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+STANDARD_ROOTS = [
+    Path(sysconfig.get_path(name, vars={"platbase": sys.base_exec_prefix})).resolve()
+    for name in ("stdlib", "platstdlib")
+]
 
 
 @dataclass(frozen=True)
@@ -78,8 +84,13 @@ def list_loaded_sources() -> Iterator[Path]:
         path = getattr(module, "__file__", None)
         # A machine's own start-up hooks would give each worker another version.
         is_hook = name.endswith("customize") or (name.startswith("_") and name != "__main__")
-        if path and not is_hook and name.partition(".")[0] not in sys.stdlib_module_names:
+        if path and not is_hook and not is_standard(Path(path)):
             yield Path(path)
+
+
+def is_standard(source: Path) -> bool:
+    """Decides by the location, since a local module may have the name of a standard one."""
+    return any(source.resolve().is_relative_to(root) for root in STANDARD_ROOTS) and not is_installed(source)
 
 
 def is_installed(source: Path) -> bool:
@@ -98,7 +109,7 @@ def list_imported_paths(source: Path) -> Iterator[Path]:
             yield source.parents[node.level - 1]
         elif isinstance(node, ast.ImportFrom) and node.module:
             names.append(node.module)
-    for name in {name.partition(".")[0] for name in names} - sys.stdlib_module_names:
+    for name in {name.partition(".")[0] for name in names}:
         spec = getattr(sys.modules[name], "__spec__", None) if name in sys.modules else importlib.util.find_spec(name)
         if spec:
             yield from (Path(path) for path in (spec.origin, *(spec.submodule_search_locations or ())) if path)
@@ -110,7 +121,7 @@ def digest_sources() -> str:
     pending = list(list_loaded_sources())
     while pending:
         path = pending.pop().resolve()
-        if path not in visited:
+        if path not in visited and not is_standard(path):
             visited.add(path)
             if path.is_dir():
                 pending += path.rglob("*.py")

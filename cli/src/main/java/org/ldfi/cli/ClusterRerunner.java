@@ -34,13 +34,11 @@ import org.ldfi.solver.SolverCodec;
  *
  * @param definition that of the campaign whose target runs
  * @param targetVersion the version that this campaign saw, if any. An answer of another version does not count
- * @param buildChecksums those that this campaign pinned. An answer with another value for one of them does not count
  */
 record ClusterRerunner(
         CampaignClient client,
         CampaignDefinition definition,
         @Nullable String targetVersion,
-        Map<String, String> buildChecksums,
         LongSupplier remainingMs,
         PrintWriter err)
         implements Rerunner {
@@ -62,7 +60,7 @@ record ClusterRerunner(
                     client,
                     definition,
                     writer.getDirectory().readResult().scope().targetVersion(),
-                    Map.of(),
+                    
                     deadline::getRemainingMs,
                     err);
             return Manifests.isPinnedByContent(writer.getManifest().targetSpec())
@@ -169,6 +167,11 @@ record ClusterRerunner(
     }
 
     private boolean hasSameBuild(CampaignSummary summary) {
-        return targetVersion == null || targetVersion.equals(summary.getTargetVersion());
+        // A version may be a constant, so the checksums that the first campaign pinned count too.
+        return (targetVersion == null || targetVersion.equals(summary.getTargetVersion()))
+                && client.listCampaigns().stream()
+                        .filter(first -> first.getSubmissionKey().equals(definition.getSubmissionKey()))
+                        .flatMap(first -> first.getBuildChecksumsMap().entrySet().stream())
+                        .allMatch(pinned -> pinned.getValue().equals(summary.getBuildChecksumsOrDefault(pinned.getKey(), pinned.getValue())));
     }
 }

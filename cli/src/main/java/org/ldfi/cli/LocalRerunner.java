@@ -53,7 +53,7 @@ public record LocalRerunner(CampaignDirectory directory, TraceSource source, Lon
                                 new CampaignClient(cluster.getClient()),
                                 definition,
                                 directory.readResult().scope().targetVersion(),
-                                Map.of(),
+                                
                                 remainingMs,
                                 err)
                         .searchScopes(experiments);

@@ -37,7 +37,10 @@ final class OutputOptions {
 
     CampaignDirectoryWriter openWriter(CampaignManifest manifest) {
         Path outputPath = path == null ? chooseDefaultPath(manifest) : path;
-        reportOptions.validateInputs(outputPath);
+        deadline.readInput(() -> {
+            reportOptions.validateInputs(outputPath);
+            return outputPath;
+        });
         CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(outputPath, manifest);
         try {
             reportOptions.attachInputs(writer);

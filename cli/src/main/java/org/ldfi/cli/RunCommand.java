@@ -1,5 +1,6 @@
 package org.ldfi.cli;
 
+import java.util.function.UnaryOperator;
 import static org.ldfi.campaign.proto.StopReason.STOP_REASON_MIXED_VERSIONS;
 
 import java.nio.file.Path;
@@ -55,7 +56,8 @@ final class RunCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        RunDeadline deadline = RunDeadline.startClock(submissionOptions.getMaxDurationMs());
+        RunDeadline deadline = submissionOptions.startClock();
+        outputOptions.configureReruns(deadline, UnaryOperator.identity());
         return clusterDirectory == null ? runEmbedded(deadline) : runOnCluster(clusterDirectory, deadline);
     }
 

@@ -1,5 +1,10 @@
 package org.ldfi.cli;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+import java.util.Objects;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +29,9 @@ final class RunDeadline {
     private static final double MAX_CONFIRMATION_FRACTION = 0.25;
     /** A shorter timeout would take a healthy cluster for an unavailable one. */
     private static final long MIN_CALL_TIMEOUT_MS = 4_000;
+
+    /** A shorter timeout would keep a short campaign on a loaded machine from writing its result. */
+    private static final long MIN_READ_TIMEOUT_MS = 20_000;
 
     private final LongSupplier elapsedMs;
     private final long durationMs;
@@ -65,6 +73,27 @@ final class RunDeadline {
     /** Returns the timeout of a call to the cluster that starts now. */
     long getCallTimeoutMs() {
         return Math.max(MIN_CALL_TIMEOUT_MS, getRemainingMs());
+    }
+
+    /** Returns the value of {@code reader}, which must write nothing. It has a thread of its own, since a read cannot be interrupted. */
+    <T> T readInput(Supplier<T> reader) {
+        FutureTask<T> task = new FutureTask<>(reader::get);
+        Thread thread = new Thread(task, "input");
+        thread.setDaemon(true);
+        thread.start();
+        try {
+            return task.get(Math.max(MIN_READ_TIMEOUT_MS - elapsedMs.getAsLong(), getCallTimeoutMs()), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw (RuntimeException) Objects.requireNonNull(e.getCause());
+        } catch (TimeoutException e) {
+            throw new IncompleteException("--max-duration ended before the input files and the baseline were read");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IncompleteException("the reading of the input files was interrupted");
+        }
     }
 
     /** Returns a status listener that, after the deadline, lowers the campaign's budget to the time that it has used. */

@@ -45,6 +45,8 @@ final class SubmissionOptions {
     @Mixin
     private CampaignOptions campaignOptions;
 
+    private RunDeadline deadline = RunDeadline.startClock(0);
+
     /**
      * A definition with a random submission key.
      *
@@ -64,11 +66,11 @@ final class SubmissionOptions {
         if (registeredName != null) {
             throw new InputException("--target " + registeredName + " names a registered target, and needs --cluster");
         }
-        return targetOptions.readSpec();
+        return deadline.readInput(targetOptions::readSpec);
     }
 
     TargetFactory createLocalFactory(TargetSpec spec) {
-        return targetOptions.createFactory(spec);
+        return deadline.readInput(() -> targetOptions.createFactory(spec));
     }
 
     int getWorkerCount(TargetFactory factory) {
@@ -83,9 +85,10 @@ final class SubmissionOptions {
         }
     }
 
-    /** Returns the time budget, or 0 for none. */
-    long getMaxDurationMs() {
-        return campaignOptions.getMaxDurationMs();
+    /** Starts the clock of {@code --max-duration}, which then limits the reading of the inputs. */
+    RunDeadline startClock() {
+        deadline = RunDeadline.startClock(campaignOptions.getMaxDurationMs());
+        return deadline;
     }
 
     Submission createSubmission(
@@ -114,7 +117,7 @@ final class SubmissionOptions {
             PrintWriter err) {
         targetOptions.checkForCluster();
         if (registeredName == null) {
-            TargetSpec spec = targetOptions.readSpec();
+            TargetSpec spec = deadline.readInput(targetOptions::readSpec);
             if (spec.runsCommands()) {
                 throw new InputException("a cluster runs no command that a campaign carries; register '"
                         + spec.describeSource() + "' with 'ldfi cluster register-target', then use --target NAME");
@@ -159,9 +162,9 @@ final class SubmissionOptions {
 
     private SearchOptions createOptions(
             OfferedKinds offered, List<Request> targetRequests, int workerCount, WarmStartReader warmStart) {
-        List<Request> requests = requestsOption.readRequests(targetRequests);
+        List<Request> requests = deadline.readInput(() -> requestsOption.readRequests(targetRequests));
         SearchOptions cold = campaignOptions.toSearchOptions(offered, requests, workerCount);
-        SearchOptions warm = warmStart.readWarmStart(cold);
+        SearchOptions warm = deadline.readInput(() -> warmStart.readWarmStart(cold));
         // Guesses for every size would use up a small budget before the smallest size is complete.
         long budget = campaignOptions.getMaxExperiments();
         boolean isAffordable =

@@ -83,6 +83,23 @@ class ChangingTargetTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"library/calendar.py", "target/limits.json"})
+    void aCampaignResumesOnlyOverAnUnchangedFileThatNoCommandNames(String name) throws IOException {
+        Path library = Files.createDirectory(directory.resolve("library"));
+        Path script = Files.writeString(
+                Files.createDirectory(directory.resolve("target")).resolve("main.py"),
+                """
+                import sys
+                sys.path[:0] = ["%s", "%s"]
+                import calendar
+                from ldfi_plain import serve_handlers
+                serve_handlers({"client": lambda client: client.call_instance("pay", "bank.0", 50) and "pass", "bank": lambda _: "ok"})
+                """.formatted(library, Examples.findFile("targets")));
+
+        assertResumesUntilChange("python3 -B " + script, Files.writeString(directory.resolve(name), "1"));
+    }
+
+    @ParameterizedTest
     @CsvSource({"true, is damaged", "false, another release"})
     void aCampaignDoesNotResumeWithADamagedOrMissingPin(boolean isDamaged, String expectedMessage) throws IOException {
         runCampaign(CORRECT_COMMAND, "--max-experiments=1").assertExitCode(ExitCode.INCOMPLETE);

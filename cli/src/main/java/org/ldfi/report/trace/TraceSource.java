@@ -27,6 +27,8 @@ import org.ldfi.model.TargetException;
  */
 public record TraceSource(
         Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated, Supplier<List<CallSite>> modelCalls, TargetProvider.@Nullable Factory targets) {
+    private static final long EMULATED_GRACE_MS = 4_000;
+
     /** Returns a source that runs each experiment in a fresh target. */
     public static TraceSource ofTargets(TargetProvider.Factory targets, int concurrency, boolean isEmulated) {
         return new TraceSource(experiment -> runExperiment(targets, experiment), concurrency, isEmulated, List::of, targets);
@@ -50,10 +52,11 @@ modelCalls, targets);
 
     /** Returns a source that interrupts a run when the time that {@code remainingMs} gives has passed, and then starts none. */
     public TraceSource withTimeLimit(LongSupplier remainingMs) {
-        return isEmulated
-                ? this
-                : new TraceSource(
-                        experiment -> fetchWithin(experiment, remainingMs.getAsLong()), concurrency, false, modelCalls, targets);
+        // An emulated run is short, so it needs no interrupt, and a short campaign keeps its diagnoses.
+        Function<Experiment, Trace> limited = isEmulated
+                ? experiment -> remainingMs.getAsLong() > -EMULATED_GRACE_MS ? fetcher.apply(experiment) : fetchWithin(experiment, 0)
+                : experiment -> fetchWithin(experiment, remainingMs.getAsLong());
+        return new TraceSource(limited, concurrency, isEmulated, modelCalls, targets);
     }
 
     /** The run has a thread of its own, since stopping a target cannot be interrupted. */

@@ -51,25 +51,6 @@ class ReportKnownIssuesTest {
                 .isEqualTo(listFindingIds("inferred", program, "inferred"));
     }
 
-    @Test
-    @ExpectedFailure
-    void maxDurationInterruptsTheReadingOfAnInputFile() throws Exception {
-        Path pipe = campaigns.root().resolve("mesh.yaml");
-        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
-
-        // A read of the pipe blocks until this writer closes it.
-        try (RandomAccessFile unused = new RandomAccessFile(pipe.toFile(), "rw")) {
-            try {
-                assertThat(CompletableFuture.supplyAsync(
-                                () -> campaigns.run("out", pipe, "--max-duration=1s"),
-                                task -> new Thread(task).start()))
-                        .succeedsWithin(Duration.ofSeconds(3));
-            } finally {
-                Files.delete(pipe);
-            }
-        }
-    }
-
     private List<String> listFindingIds(String name, String program, String search) {
         return listFindings(name, program, search).stream()
                 .map(FindingRecord::id)

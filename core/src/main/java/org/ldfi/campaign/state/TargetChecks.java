@@ -160,6 +160,7 @@ public final class TargetChecks {
         }
         if (hasOwnPass || (report.hasControl() && isPass(report.getControl()))) {
             record.setHasPassed(true).putAllBuildChecksums(report.getBuildChecksumsMap());
+            summary.putAllBuildChecksums(report.getBuildChecksumsMap());
             checksByWorkerId.put(
                     workerId, WorkerCheck.newBuilder().setWorkerId(workerId).build());
             return null;

@@ -1,5 +1,10 @@
 package org.ldfi.targets.build;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.HashMap;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,9 +24,13 @@ import org.ldfi.targets.external.ShellCommand;
  *
  * <p>A build is what the target reports of itself, and the content of every file that its commands name. If it reports no
  * version, the code near those files counts too. A file that is written before the first answer is the target's own
- * output, such as a compiled program or a database, which each start or run may write again.
+ * output, such as a compiled program or a database, which each start or run may write again. A command
+ * {@linkplain #confirmStart starts again} to tell that from a deployment.
  */
 public final class BuildWatch {
+    /** Twice the longest tick of the clock from which Linux takes modification times. */
+    private static final long CLOCK_TICK_MS = 20;
+
     private final List<ShellCommand> commands;
     private final List<ShellCommand> otherCommands;
     private final List<Path> codeDirectories;
@@ -29,6 +38,10 @@ public final class BuildWatch {
     private final Map<String, String> idsByName = new TreeMap<>();
     private final Map<String, String> namedChecksums = new TreeMap<>();
     private final Map<Path, FileChecksum> watchedFiles = new TreeMap<>();
+    /** The modification times, before the latest generation of starts, of the files that existed before the first start. */
+    private final Map<Path, Long> startTimesMs = new HashMap<>();
+    private final Set<Path> rewrittenFiles = new HashSet<>();
+    private int generation;
     private boolean watchesNamedFiles;
     private boolean watchesCode;
     private @Nullable String change;
@@ -43,6 +56,36 @@ public final class BuildWatch {
         this.commands = commands;
         this.otherCommands = otherCommands;
         this.codeDirectories = codeDirectories;
+    }
+
+    /** Call it before a process starts. Returns the generation for {@link #confirmStart}. */
+    public synchronized int beginStart() {
+        if (generation == 0) {
+            generation++;
+            Stream.concat(NamedPaths.findPaths(commands).values().stream(), findCode().stream())
+                    .filter(Files::isRegularFile)
+                    .forEach(path -> startTimesMs.put(path, path.toFile().lastModified()));
+        }
+        return generation;
+    }
+
+    /**
+     * Returns whether the answer of a process of {@code startGeneration} counts; otherwise a new process must give it. A file that has
+     * changed during the first start may be a deployment that the process missed. It is output only if the next start writes it too.
+     */
+    public synchronized boolean confirmStart(int startGeneration) {
+        if (startGeneration == generation && !watchesNamedFiles) {
+            List<Path> writtenFiles = startTimesMs.keySet().stream().filter(path -> !isInput(path)).toList();
+            if (rewrittenFiles.addAll(writtenFiles)) {
+                generation++;
+                startTimesMs.replaceAll((path, timeMs) -> path.toFile().lastModified());
+                // The next write must get another modification time.
+                new CompletableFuture<Boolean>().completeOnTimeout(true, CLOCK_TICK_MS, TimeUnit.MILLISECONDS).join();
+            } else {
+                watchNamedFiles();
+            }
+        }
+        return startGeneration == generation;
     }
 
     /** Records that the target reports {@code id} as its {@code name}, such as {@code build_id}. */
@@ -79,15 +122,18 @@ public final class BuildWatch {
         return checksums;
     }
 
-    /** Returns all that must be equal for earlier results to be reused: the build, and the present code near it. */
+    /** Returns all that must be equal for earlier results to be reused: the build, and the present code and configuration near it. */
     public synchronized SortedMap<String, String> computeAllChecksums() {
         SortedMap<String, String> checksums = new TreeMap<>(checkBuild(false));
-        findCode().forEach(path -> checksums.put(path.toString(), new FileChecksum(path).getValue()));
+        Stream<Path> configuration = NamedPaths.findPaths(commands).values().stream()
+                .flatMap(CodeFiles::findConfiguration)
+                .filter(this::isInput);
+        Stream.concat(findCode().stream(), configuration).forEach(path -> checksums.put(path.toString(), new FileChecksum(path).getValue()));
         return checksums;
     }
 
     /** Tells inputs from outputs, once. Call it after an answer, while the process that gave it still runs. */
-    public synchronized void watchNamedFiles() {
+    private void watchNamedFiles() {
         if (watchesNamedFiles) {
             return;
         }
@@ -120,8 +166,11 @@ public final class BuildWatch {
 
     private boolean isInput(Path path) {
         long modificationTimeMs = path.toFile().lastModified();
+        Long startTimeMs = startTimesMs.get(path);
         return Files.isRegularFile(path)
-                && (modificationTimeMs <= creationTimeMs || modificationTimeMs > System.currentTimeMillis());
+                && (startTimeMs == null
+                        ? modificationTimeMs <= creationTimeMs || modificationTimeMs > System.currentTimeMillis()
+                        : modificationTimeMs == startTimeMs);
     }
 
     private static String describeChange(String name) {

@@ -1,5 +1,6 @@
 package org.ldfi.targets.build;
 
+import java.util.stream.Stream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +27,8 @@ final class CodeFiles {
             "[^.]+|(config|package|appsettings).*\\.json|pom\\.xml|.*\\.(py|[cm]?js|ts|[jw]ar"
                     + "|class|java|kt|scala|go|rs|rb|php|pl|cs|dll|so|c|cc|cpp|h|exs?|beam|lua|sh|sql|conf|ya?ml|toml|ini|properties|env)");
     private static final Pattern SKIPPED_NAME =
-            Pattern.compile("\\.(?!env).*|node_modules|__pycache__|(services|accepted).*\\.yaml");
+            Pattern.compile("\\.(?!env).*|node_modules|__pycache__|(services|accepted).*\\.ya?ml");
+    private static final Pattern CONFIGURATION_NAME = Pattern.compile(".*\\.(json|csv|conf|ya?ml|toml|ini|properties|env)");
 
     private static final int MAX_DEPTH = 16;
     private static final int MAX_ENTRY_COUNT = 100_000;
@@ -46,6 +48,19 @@ final class CodeFiles {
             LOGGER.warn("only the first {} files near {} are checked for changes", MAX_ENTRY_COUNT, roots);
         }
         return files.paths;
+    }
+
+    /** Returns the configuration files beside {@code path}, if that is a program. */
+    static Stream<Path> findConfiguration(Path path) {
+        File[] entries = isCode(path.toFile()) && !isSharedDirectory(path.resolveSibling("")) ? path.resolveSibling("").toFile().listFiles() : null;
+        return Stream.ofNullable(entries)
+                .flatMap(Arrays::stream)
+                .filter(entry -> CONFIGURATION_NAME.matcher(entry.getName()).matches() && !SKIPPED_NAME.matcher(entry.getName()).matches())
+                .map(File::toPath);
+    }
+
+    private static boolean isSharedDirectory(Path directory) {
+        return List.of("/", System.getProperty("user.home"), System.getProperty("java.io.tmpdir")).contains(directory.toString());
     }
 
     /** A script may load the files of its type below its directory; a jar loads only those beside it or in its manifest. */
@@ -85,8 +100,6 @@ final class CodeFiles {
                 || !visitedDirectories.add(directory + "/*" + suffix)) {
             return;
         }
-        boolean isSharedDirectory = List.of("/", System.getProperty("user.home"), System.getProperty("java.io.tmpdir"))
-                .contains(directory.toString());
         File[] entries = Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0]);
         // Past the limit, every search must leave out the same files.
         Arrays.sort(entries);
@@ -96,7 +109,7 @@ final class CodeFiles {
                 continue;
             }
             if (entry.isDirectory()) {
-                addDirectory(entry.toPath(), suffix, isSharedDirectory ? 0 : depth - 1);
+                addDirectory(entry.toPath(), suffix, isSharedDirectory(directory) ? 0 : depth - 1);
             } else if (entry.getName().endsWith(suffix) && isCode(entry)) {
                 paths.add(entry.toPath());
             }

@@ -46,6 +46,7 @@ public final class ExternalTarget implements Target {
     private @Nullable Connection connection;
     private volatile boolean isClosed;
     private long lastId;
+    private int startGeneration;
     private boolean offersProbes;
     /** Whether an exit now cannot be the effect of a fault. */
     private volatile boolean isFirstRunWithoutFaults;
@@ -91,6 +92,18 @@ public final class ExternalTarget implements Target {
     }
 
     private Answer awaitAnswer(LongFunction<byte[]> question) throws TargetException {
+        Answer answer = askProcess(question);
+        while (!buildWatch.confirmStart(startGeneration)) {
+            stopProcess();
+            answer = askProcess(question);
+        }
+        if (answer.sourceDigest() != null) {
+            buildWatch.recordId("source_digest", answer.sourceDigest());
+        }
+        return answer;
+    }
+
+    private Answer askProcess(LongFunction<byte[]> question) throws TargetException {
         try {
             return submitQuestion(question).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
@@ -125,6 +138,7 @@ public final class ExternalTarget implements Target {
     }
 
     private Connection startProcess() throws TargetException {
+        startGeneration = buildWatch.beginStart();
         try {
             ProcessTree tree =
                     ProcessTree.start(command.createBuilder(Map.of()).redirectError(ProcessBuilder.Redirect.INHERIT));
@@ -150,10 +164,6 @@ public final class ExternalTarget implements Target {
             if (answer.id() != id) {
                 throw new TargetException("the target's answer has the id of another experiment");
             }
-            buildWatch.watchNamedFiles();
-            if (answer.sourceDigest() != null) {
-                buildWatch.recordId("source_digest", answer.sourceDigest());
-            }
             return answer;
         } catch (MalformedAnswerException e) {
             throw new TargetException("the target's answer is malformed: " + e.getMessage());
@@ -177,9 +187,14 @@ public final class ExternalTarget implements Target {
         if (!isClosed) {
             isClosed = true;
             pipeExecutor.shutdown();
-            if (connection != null) {
-                connection.processTree().close();
-            }
+            stopProcess();
+        }
+    }
+
+    private synchronized void stopProcess() {
+        if (connection != null) {
+            connection.processTree().close();
+            connection = null;
         }
     }
 }

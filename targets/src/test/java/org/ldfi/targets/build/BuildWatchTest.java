@@ -52,6 +52,7 @@ class BuildWatchTest {
         "target/other.jar, true, false",
         "target/lib/a.jar, true, false",
         "target/surefire/booter.jar, false, false",
+        "system/accepted.yml, false, false",
         "system/run.log, false, false",
         "system/errors.txt, false, false",
         "code/other.py, false, false",

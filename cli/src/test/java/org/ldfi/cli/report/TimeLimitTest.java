@@ -1,0 +1,56 @@
+package org.ldfi.cli.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.report.Report;
+import org.ldfi.report.store.CampaignDirectory;
+import java.util.function.UnaryOperator;
+import picocli.CommandLine;
+
+/** The parts of {@code run} before and after the search keep {@code --max-duration}. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TimeLimitTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void blockedReadOfAnInputFileEnds() throws Exception {
+        Path pipe = root.resolve("mesh.yaml");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+
+        // A read of the pipe blocks until this writer closes it.
+        try (RandomAccessFile unused = new RandomAccessFile(pipe.toFile(), "rw")) {
+            Run run = new Campaigns(root).run("out", pipe, "--max-duration=1s");
+
+            assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err()).contains("before the input files");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "examples/example.yaml",
+        "--target-command=env PYTHONPATH=examples/targets python3 -B cli/src/test/resources/targets/two_replica_target.py error"
+    })
+    void noDiagnosisRunsAfterTheDeadline(String target) throws Exception {
+        Run run = new Campaigns(root).run("out", target, "--max-faults=2");
+        Files.delete(run.path().resolve("diagnoses.json"));
+        ReportOptions options = new ReportOptions();
+        new CommandLine(CommandLine.Model.CommandSpec.create()).addMixin("reports", options);
+
+        Report report = options.writeReports(CampaignDirectory.open(run.path()), () -> -60_000, UnaryOperator.identity());
+
+        assertThat(report.entries()).isNotEmpty().allSatisfy(entry -> assertThat(entry.diagnosis().root()).isNull());
+    }
+}
