@@ -128,14 +128,25 @@ public record Report(
 
     /** Returns the verdict's line. It never reads as a plain pass while a rerun fails or is missing. */
     public String describeVerdict() {
+        return describeVerdict(result, countStillFailingFindings(), countMissingReruns());
+    }
+
+    /** Returns that line for a command that reads no accepted findings. */
+    public static String describeVerdict(CampaignResult result, List<Comparison.Change> changes) {
+        return describeVerdict(
+                result,
+                changes.stream().filter(change -> change.status().isFailing() && !result.findings().contains(change.finding())).count(),
+                changes.stream().filter(Comparison.Change::rerunMissing).count());
+    }
+
+    private static String describeVerdict(CampaignResult result, long failingCount, long missingCount) {
         String verdict = ResultText.describeVerdict(result);
-        long failingCount = countStillFailingFindings();
         List<String> clauses = new ArrayList<>();
         if (failingCount > 0) {
             clauses.add(Formats.formatCount(failingCount, "earlier finding") + " failed again");
         }
-        if (countMissingReruns() > 0) {
-            clauses.add("no rerun gave an answer for " + Formats.formatCount(countMissingReruns(), "earlier finding"));
+        if (missingCount > 0) {
+            clauses.add("no rerun gave an answer for " + Formats.formatCount(missingCount, "earlier finding"));
         }
         if (clauses.isEmpty()) {
             return verdict;

@@ -1,5 +1,6 @@
 package org.ldfi.lineage;
 
+import org.ldfi.model.ExceededMaximum;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
@@ -34,16 +35,22 @@ final class EvidenceDigest {
     }
 
     /**
-     * Returns what the final tests after a failed entry add to the digest. The root's result implies them, and stored digests
+     * Returns what the final tests after a failed entry or check add to the digest. The root's result implies them, and stored digests
      * do not hold them.
      */
     static long hashImpliedTests(SpanNode root) {
         Span span = root.span;
-        if (!span.result().startsWith(Results.ENTRY_PREFIX)) {
+        boolean isCheck = span.result().startsWith(ExceededMaximum.COUNTER_PREFIX);
+        if (!isCheck && !span.result().startsWith(Results.ENTRY_PREFIX)) {
             return 0;
         }
+        int failedStage = root.children.stream()
+                .filter(child -> isCheck && FailureTracer.containsCounterKey(span.result(), child))
+                .mapToInt(SpanNode::getStage)
+                .max()
+                .orElse(-1);
         List<SpanNode> tests = root.children.stream()
-                .filter(child -> child.getName().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
+                .filter(child -> child.getStage() > failedStage && child.getName().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
                 .toList();
         Span withoutTests = span.withPosition(span.id(), span.parent(), span.childCount() - tests.size());
         return hashSpan(root.positionHash, span)

@@ -1,5 +1,6 @@
 package org.ldfi.lineage;
 
+import org.ldfi.model.ExceededMaximum;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -346,7 +347,7 @@ final class FailureTracer {
 
     static boolean containsCounterKey(String rootResult, TraceNode node) {
         return node.getKind() instanceof SpanKind.CounterTest test
-                && (" " + rootResult + " ").contains(" " + test.key() + " ");
+                && (" " + ExceededMaximum.removeCounters(rootResult) + " ").contains(" " + test.key() + " ");
     }
 
     private static @Nullable TraceNode findFirst(List<TraceNode> nodes, Predicate<TraceNode> predicate) {

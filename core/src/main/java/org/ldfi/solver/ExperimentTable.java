@@ -1,5 +1,6 @@
 package org.ldfi.solver;
 
+import org.ldfi.lineage.ExitCauses;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -97,7 +98,11 @@ final class ExperimentTable {
     Judgement getJudgement(int row) {
         Judgement judgement = replaceDigest(templates.getValue(templateIds.getInt(row)), digests.getLong(row));
         Cause traced = judgement.cause();
-        return traced == null ? judgement : judgement.withCause(causeRefiner.apply(getExperiment(row), traced));
+        if (traced == null) {
+            return judgement;
+        }
+        Experiment experiment = getExperiment(row);
+        return judgement.withCause(causeRefiner.apply(experiment, ExitCauses.addFaults(traced, experiment.faults())));
     }
 
     /** Returns the outcome of the result that was the {@code index}-th to be counted. */

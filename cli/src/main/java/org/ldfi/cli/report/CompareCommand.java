@@ -1,5 +1,6 @@
 package org.ldfi.cli.report;
 
+import org.ldfi.report.Report;
 import org.ldfi.cli.LocalRerunner;
 import static org.ldfi.report.text.Formats.sanitizeText;
 
@@ -54,7 +55,7 @@ public final class CompareCommand extends Subcommand {
             getOut().println(StoreJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(comparison));
         } else {
             printComparison(comparison, getOut());
-            getOut().println(ResultText.describeVerdict(result));
+            getOut().println(Report.describeVerdict(result, comparison.changes()));
         }
         if (!comparison.getChanges(Comparison.Status.NEW).isEmpty()) {
             return ExitCode.FINDINGS;

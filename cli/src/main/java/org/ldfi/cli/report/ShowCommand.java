@@ -1,5 +1,6 @@
 package org.ldfi.cli.report;
 
+import org.ldfi.report.Report;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -52,7 +53,7 @@ public final class ShowCommand extends Subcommand {
                 ResultSummary.printProblem(problem, result, getOut());
                 getOut().println();
             }
-            getOut().println(ResultText.describeVerdict(result));
+            getOut().println(Report.describeVerdict(result, Comparison.read(directory).map(Comparison::changes).orElse(List.of())));
         } else if (id.startsWith(Problem.ID_PREFIX)) {
             printProblem(selectProblem(readProblems(directory), id), result);
         } else {

@@ -1,5 +1,8 @@
 package org.ldfi.report.compare;
 
+import org.ldfi.report.store.CampaignResult;
+import java.nio.file.Path;
+import java.util.Optional;
 import org.ldfi.lineage.ClientResult;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,13 +34,25 @@ final class FormerIds {
 
     /** @param baseline null if only the findings of the baseline are known */
     FormerIds(@Nullable CampaignDirectory baseline) {
-        this.baseline = baseline;
-        boolean isOfEarlierRelease = baseline != null
-                && baseline.readResult().findings().stream()
-                        .anyMatch(finding -> finding.cause().hasEarlierFormat());
-        diagnoses = baseline != null && isOfEarlierRelease
-                ? DiagnosisFile.read(baseline)
-                : new DiagnosisFile(Map.of(), List.of());
+        Optional<CampaignDirectory> origin = Optional.ofNullable(baseline).flatMap(FormerIds::findEarlierRelease);
+        this.baseline = origin.orElse(baseline);
+        diagnoses = origin.map(DiagnosisFile::read).orElse(new DiagnosisFile(Map.of(), List.of()));
+    }
+
+    /** Returns the campaign of an earlier release whose findings {@code directory} holds or still carries, if it is on this machine. */
+    private static Optional<CampaignDirectory> findEarlierRelease(CampaignDirectory directory) {
+        CampaignResult result = directory.readResult();
+        if (result.findings().stream().anyMatch(finding -> finding.cause().hasEarlierFormat())) {
+            return Optional.of(directory);
+        }
+        return Comparison.readPending(directory)
+                .filter(pending -> pending.baselineStartedAt().isBefore(result.startedAt())
+                        && pending.changes().stream().anyMatch(change -> change.finding().cause().hasEarlierFormat()))
+                .flatMap(pending -> Optional.of(Path.of(pending.baseline()))
+                        .filter(CampaignDirectory::holdsCampaign)
+                        .map(CampaignDirectory::open)
+                        .filter(earlier -> earlier.hasResult() && earlier.readResult().startedAt().equals(pending.baselineStartedAt())))
+                .flatMap(FormerIds::findEarlierRelease);
     }
 
     /**

@@ -98,7 +98,7 @@ public final class FindingText {
                     + ") does not cover a failure without faults, which leaves the request untested; to accept that, add the id "
                     + faultFreeId;
         }
-        boolean isFormerProblem = !finding.cause().result().isEmpty()
+        boolean isFormerProblem = !acceptance.id().equals(ProblemGroups.computeOwnProblemId(finding))
                 && acceptance.id().equals(ProblemGroups.computeFormerProblemId(finding.cause()));
         if (!entry.accepted() && (isFormerProblem || finding.cause().listFormerIds().contains(acceptance.id()))) {
             return "not accepted: renew the entry " + acceptance.id() + " (owner " + acceptance.owner()

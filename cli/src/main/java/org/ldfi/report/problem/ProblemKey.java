@@ -1,5 +1,6 @@
 package org.ldfi.report.problem;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.ldfi.lineage.FailurePath;
@@ -14,7 +15,8 @@ import org.ldfi.model.Results;
  * @param service empty for the client or, on real services, for the service that receives the request
  * @param subject a step, call or counter; empty if the problem is about any call of {@code service}
  * @param detail what separates two problems of one subject; often empty
- * @param result that of the {@link Cause}, so that accepting a clean failure does not accept a wrong answer
+ * @param result that of the {@link Cause}, so that accepting a clean failure does not accept a wrong answer; for an
+ *     exit of the target, the calls under whose faults it exits
  */
 record ProblemKey(ProblemKind kind, String service, String subject, String detail, String result) {
     /** As many digits as give a problem's id the length of a finding's. */
@@ -29,7 +31,8 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
     }
 
     static ProblemKey of(Cause cause) {
-        return ofOrigin(cause).withResult(cause.result());
+        boolean isExit = cause.kind() == Outcome.MISSING_EVIDENCE && cause.subject().equals("target");
+        return ofOrigin(cause).withResult(isExit ? Objects.toString(cause.endpoint(), "") : cause.result());
     }
 
     ProblemKey withResult(String newResult) {

@@ -1,5 +1,7 @@
 package org.ldfi.report.trace;
 
+import org.ldfi.model.Cause;
+import org.ldfi.lineage.ExitCauses;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +58,9 @@ public record Trace(
             if (e.isInfrastructureFailure()) {
                 throw e;
             }
-            return new Trace(
-                    experiment, EvidenceChecker.judgeTargetFailure(Objects.toString(e.getMessage())), null, NO_ANSWER);
+            Judgement judgement = EvidenceChecker.judgeTargetFailure(Objects.toString(e.getMessage()));
+            Cause cause = ExitCauses.addFaults(Objects.requireNonNull(judgement.cause()), experiment.faults());
+            return new Trace(experiment, judgement.withCause(cause), null, NO_ANSWER);
         }
     }
 

@@ -113,6 +113,43 @@ class AcceptanceScopeTest {
         execute("report", tuesday.path(), "--accepted", writeAcceptances(Stream.of(id))).assertExitCode(ExitCode.OK);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"guarded", "whole-run"})
+    void acceptedExcessOfOneCounterDoesNotCoverThatOfAnother(String search) {
+        String mesh = """
+                version: 1
+                entry: {call: shop.pay, attempts: 2, timeout_ms: 900}
+                expect: {counters: {beacons: {max: 1}, charges: {max: 1}}}
+                services: {shop: {replicas: 2, endpoints: {pay: {steps: [{increment: beacons}, {increment: charges%s}]}}}}
+                """;
+        Run monday = campaigns.runMesh("monday", mesh.formatted(", when: {counter: charges, below: 1}"), "--max-faults=1", "--search", search);
+
+        Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(""), "--max-faults=1", "--search", search);
+
+        reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS);
+        assertThat(tuesday.readProblems()).map(Problem::title).contains("Counter charges ends above its maximum");
+    }
+
+    @Test
+    void acceptedExitOfTheTargetDoesNotCoverOneUnderTheFaultsOfAnotherCall() {
+        String program = """
+                from ldfi_plain import serve_handlers
+
+                def run_client(context):
+                    for name in ("page", "ledger"):
+                        if context.call_instance(name, name + ".0", 50) == "unavailable" and name == "%s":
+                            raise SystemExit(1)
+                    return "pass"
+
+                serve_handlers({"client": run_client, "page": lambda _: "ok", "ledger": lambda _: "ok"})
+                """;
+        Run monday = runCommand("monday", program.formatted("page"), "whole-run");
+
+        Run tuesday = runCommand("tuesday", program.formatted("ledger"), "whole-run");
+
+        reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS);
+    }
+
     /** Reports {@code run} against {@code baseline}, with all findings and problems of that baseline accepted. */
     private CommandResult reportWithAcceptances(Run run, Run baseline) {
         Path file = writeAcceptances(Stream.concat(

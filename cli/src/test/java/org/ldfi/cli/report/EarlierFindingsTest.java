@@ -40,6 +40,8 @@ class EarlierFindingsTest {
 
         tuesday.invocation().assertExitCode(ExitCode.FINDINGS);
         assertThat(tuesday.path().resolve("junit.xml")).content().contains("failures=\"1\"", "<failure");
+        assertThat(execute("show", tuesday.path()).out()).startsWith("STILL FAILING");
+        assertThat(execute("compare", monday.path(), tuesday.path()).out()).contains("STILL FAILING");
         for (String id :
                 List.of(getFindingId(monday), monday.readProblems().get(0).id())) {
             CommandResult report = execute("report", tuesday.path(), "--accepted", writeAcceptance(id));

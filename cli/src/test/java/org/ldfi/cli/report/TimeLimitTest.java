@@ -46,8 +46,7 @@ class TimeLimitTest {
     void noDiagnosisRunsAfterTheDeadline(String target) throws Exception {
         Run run = new Campaigns(root).run("out", target, "--max-faults=2");
         Files.delete(run.path().resolve("diagnoses.json"));
-        ReportOptions options = new ReportOptions();
-        new CommandLine(CommandLine.Model.CommandSpec.create()).addMixin("reports", options);
+        ReportOptions options = (ReportOptions) new CommandLine(new ReportCommand()).getMixins().get("reportOptions");
 
         Report report = options.writeReports(CampaignDirectory.open(run.path()), () -> -60_000, UnaryOperator.identity());
 

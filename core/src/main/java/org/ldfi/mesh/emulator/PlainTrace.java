@@ -66,6 +66,7 @@ final class PlainTrace {
                     .children
                     .removeIf(child -> child.span.kind() instanceof SpanKind.CounterTest test && test.isFinal());
         }
+        removeLaterChecks(roots.get(0));
         roots.subList(1, roots.size()).sort(SIBLING_ORDER);
         addSpans(roots.get(0), Span.NO_PARENT);
         roots.subList(1, roots.size()).forEach(orphan -> addSpans(orphan, LOST_PARENT));
@@ -155,14 +156,30 @@ final class PlainTrace {
         node.children.forEach(child -> addSpans(child, id));
     }
 
-    /** With noise, no counter is declared, so a failed check does not name one. */
+    /** The inferred search runs every path through the final check, so that check ends at the first bound that is broken. */
+    private static void removeLaterChecks(Node root) {
+        root.children.stream()
+                .map(child -> child.span)
+                .filter(span -> span.kind() instanceof SpanKind.CounterTest test
+                        && test.isFinal()
+                        && span.result().equals(Results.TRUE) == span.name().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
+                .mapToInt(Span::stage)
+                .min()
+                .ifPresent(stage -> root.children.removeIf(child ->
+                        child.span.kind() instanceof SpanKind.CounterTest test && test.isFinal() && child.span.stage() > stage));
+    }
+
+    /** The root names only the first failed check. With noise, no counter is declared, so it names none. */
     private String maskResult(Span span) {
-        return noise != 0
-                        && span.parent() == Span.NO_PARENT
-                        && (span.result().startsWith("counter ")
-                                || ExceededMaximum.findCounter(span.result()).isPresent())
-                ? Results.FINAL_CHECK_FAILED
-                : span.result();
+        String result = span.result();
+        boolean isCheck = result.startsWith(ExceededMaximum.COUNTER_PREFIX);
+        if (span.parent() != Span.NO_PARENT || !(isCheck || ExceededMaximum.findCounter(result).isPresent())) {
+            return result;
+        }
+        if (noise != 0) {
+            return Results.FINAL_CHECK_FAILED;
+        }
+        return isCheck ? ExceededMaximum.removeCounters(result) : result.split(", ", 2)[0];
     }
 
     /** A test with a threshold of 0 is always true, so it reads nothing. */

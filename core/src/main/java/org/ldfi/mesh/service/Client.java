@@ -1,5 +1,6 @@
 package org.ldfi.mesh.service;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -13,8 +14,8 @@ import org.ldfi.model.SpanKind;
 
 /**
  * The client of one run, whose span is the root. Its result is {@code pass} or the first of {@code export NAME},
- * {@code report NAME}, {@code entry RESULT} and {@code counter NAME} that applies. A request that failed need not reach a counter's
- * minimum, but must keep its {@linkplain ExceededMaximum maximum}.
+ * {@code report NAME}, {@code entry RESULT} and {@code counter NAME} that applies. After a failed request or check, the other
+ * counters need not reach their minima, but must keep their {@linkplain ExceededMaximum maxima}.
  */
 public final class Client {
     private static final int ENTRY = 0;
@@ -97,23 +98,26 @@ public final class Client {
                 !host.getMesh().getMesh().expectation().results().contains(entryResult);
         String result = hasEntryFailed ? Results.ENTRY_PREFIX + entryResult.getLabel() : Results.PASS;
         String reason = hasEntryFailed ? "entry result is " + entryResult.getLabel() : null;
+        List<String> exceededCounters = new ArrayList<>(0);
         for (int index = 0; finalCounters != null && index < plan.checks().size(); index++) {
             ClientPlan.CounterCheck check = plan.checks().get(index);
-            if (hasEntryFailed && check.isMinimum()) {
+            SpanKind.CounterTest kind = check.test().kind();
+            if (reason != null && (check.isMinimum() || result.equals(ExceededMaximum.COUNTER_PREFIX + kind.key()))) {
                 continue;
             }
-            SpanKind.CounterTest kind = check.test().kind();
             int value = finalCounters.applyAsInt(check.test().counter().index());
             if (root.testCounter(check.spanName(), check.test(), value, endMs) != check.isMinimum()) {
-                root.recordSpan(
-                        endMs,
-                        hasEntryFailed ? ExceededMaximum.appendCounter(result, kind.key()) : "counter " + kind.key());
-                return (hasEntryFailed ? reason + ", and " : "") + "counter " + kind.key() + " is " + value
+                if (reason == null) {
+                    result = ExceededMaximum.COUNTER_PREFIX + kind.key();
+                } else {
+                    exceededCounters.add(kind.key());
+                }
+                reason = (reason == null ? "" : reason + ", and ") + "counter " + kind.key() + " is " + value
                         + ", expected "
                         + (check.isMinimum() ? "at least " + kind.atLeast() : "at most " + (kind.atLeast() - 1));
             }
         }
-        root.recordSpan(endMs, result);
+        root.recordSpan(endMs, ExceededMaximum.appendCounters(result, exceededCounters));
         return reason;
     }
 }

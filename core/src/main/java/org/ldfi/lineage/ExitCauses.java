@@ -1,0 +1,28 @@
+package org.ldfi.lineage;
+
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Invocation;
+
+/** Tells the exits of a target command apart. They leave no trace, so only the faults show where they happen. */
+public final class ExitCauses {
+    private static final Cause NO_ANSWER = Objects.requireNonNull(EvidenceChecker.judgeTargetFailure("").cause());
+
+    private ExitCauses() {}
+
+    /** If {@code cause} is that of a missing answer, returns it with the services and calls of {@code faults} as its endpoint. */
+    public static Cause addFaults(Cause cause, FaultSet faults) {
+        return cause.equals(NO_ANSWER)
+                ? cause.refineEndpoint(faults.faults().stream().map(ExitCauses::getName).distinct().sorted().collect(Collectors.joining(", ")))
+                : cause;
+    }
+
+    private static String getName(Fault fault) {
+        return fault.kind().isOnAttempt()
+                ? SpanNames.maskUrlIds(Invocation.getAttemptName(fault.subject()))
+                : SpanNames.getServiceName(fault.subject());
+    }
+}
