@@ -17,8 +17,22 @@ A finding outside tonight's scope runs again. That rerun decides the exit code, 
 
 Exit code 0 would hide a defect that now hangs the target, and 1 would claim a failure that no run showed. It is 3.
 
-A rerun that passes without reaching its faults leaves the finding `unknown` with exit code 0. A correct fix can remove the faulted
-call, and the old request may never be sampled again, so a failure there could last for ever.
+## A rerun that misses its faults
+
+Exit code 0 hid a defect that had moved to other replicas, and 3 would fail a correct fix for ever. One run cannot tell the two apart, but a search
+of the finding's seed, request and size can, so ldfi runs that search. Embedded, it is a temporary campaign behind the same code as on a cluster.
+
+## A request that no longer works
+
+| option | result |
+| --- | --- |
+| Exit code 0 | A deleted user and a newly broken request give the same runs, so this passes a system that got worse. |
+| A new finding with the empty set | Its acceptance expires, and can cover other defects with that cause. |
+| Fail for one night | A repeated job turns green over an unchanged defect. |
+| The old faults on a sampled request | A pass says nothing on a defect that depends on the request. |
+| **Exit code 3 until the user declares the request obsolete** | Chosen. The id of that entry is a digest of the request, so no earlier acceptance has it. |
+
+A request that the template cannot send needs no declaration. In both cases the nearest sampled request is searched before the finding is dropped.
 
 ## Carrying the findings
 

@@ -33,3 +33,12 @@ required calls. The cause now has both parts, and an acceptance must cover both.
 That id would have to depend on one trace alone, which shows no deadline and no rule of a join. The inferred search would lose distinctions,
 and different defects would share ids. So the tracer now finds the retry budget where the times show it, and the comparison matches the other
 cases by former id and fault set.
+
+A second look found no way either. A client that stops retrying because of its budget and one that always stops there give the same trace, so a search without probes
+cannot name the budget. The mismatch fails a build and hides nothing.
+
+## The client's result
+
+It is a field of the cause, and part of the problem's id too, since the terminal offers problem ids for acceptance first. Comparing reasons with the baseline's
+was rejected: it sees only the representative set, and only with a baseline. Running the final check after a failure with its spans would have broken the
+inferred model of every other target, so the verdict goes into `reason`, and the model computes the same text from the check that it has learned.

@@ -19,5 +19,10 @@ watch to decide whether an output directory is reused.
 **Wrong guess.** That a target writes its own files by its first answer. One fixture wrote a named counter file only under faults, and its second
 campaign was refused. ldfi cannot tell that from a deployment, so the refusal stays and names the remedy.
 
-**Limit.** A file that is deployed between a factory's first start and its first answer is taken for the target's output. Only a `version`,
-`source_digest` or `build_id` shows that deployment.
+**A file that changes during the first start** may be output or a deployment. Refusing changed source files would fail `tsc && node app.js` after every
+edit. A command starts again instead, which makes the question moot: no answer of the older process counts.
+
+**Limit.** Real services do not start again, since their first answer follows a baseline that every later run uses. Only their `build_id` shows a deployment before it.
+
+**A timestamp that `prepare` writes into nearby code prevents a resume.** That stays. A `prepare` that pulls new code, under a constant `build_id`, changes
+the same files in the same way, and leaving them out would resume over two builds. The old results are kept, and the message names the file.

@@ -1,8 +1,8 @@
-# A renamed request attribute failed every later night
+# A renamed request attribute failed every night
 
 - **Found by:** an independent model tester.
-- **Symptom:** Correct services exited with 3, because the request of an old finding could not be sent.
-- **Cause:** An invalid request was taken for an unavailable target.
-- **Fix:** `InvalidRequestException` makes it a rerun that missed its faults: `unknown`, with the reason and exit code 0.
-- **Test:** `EntryServicesIT.findingWhoseRequestIsNoLongerValidIsUnknownAndFailsNoBuild`.
-- **Cost:** None. Reruns on a cluster are unchanged, and still have no answer for such a request.
+- **Symptom:** Exit code 3 for ever; on a cluster, after an hour.
+- **Cause:** The old request could not be sent, which counted as a missing answer.
+- **Fix:** Such a request is obsolete. The nearest sampled request is searched, and the finding leaves the chain.
+- **Test:** `EntryServicesIT.findingWhoseRequestCannotBeSentIsClosedAndOneWhoseRequestFailsIsNot`.
+- **Cost:** One search, if tonight's size is smaller than the finding's.

@@ -1,5 +1,6 @@
 package org.ldfi.differential;
 
+import org.ldfi.lineage.ExitCauses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -130,7 +131,8 @@ public final class SearchAssertions {
             return EvidenceChecker.checkEvidence(experiment, target.run(experiment))
                     .judgement();
         } catch (TargetException exception) {
-            return EvidenceChecker.judgeTargetFailure(exception.getMessage());
+            Judgement judgement = EvidenceChecker.judgeTargetFailure(exception.getMessage());
+            return judgement.withCause(ExitCauses.addFaults(judgement.cause(), experiment.faults()));
         }
     }
 }

@@ -233,6 +233,27 @@ class EarlierFindingsTest {
     }
 
     @Test
+    void rerunOnAnotherBuildIsNoAnswer() {
+        Run monday = runCommand("monday", "error", 2);
+        Path program = campaigns.writeFile("deployed.py", """
+                from ldfi_plain import serve_handlers
+
+                def run_client(context):
+                    if all(context.call_instance("pay", f"bank.{index}", 50) != "ok" for index in range(2)):
+                        with open(__file__, "a") as source:
+                            source.write("# Only the rerun has both faults, and meets this deployment.")
+                    return "pass"
+
+                serve_handlers({"client": run_client, "bank": lambda context: "ok"}, "constant")
+                """);
+
+        Run tuesday = campaigns.run("tuesday", "--target-command", "PYTHONPATH=examples/targets python3 -B " + program,
+                "--fault-kinds=crash", "--max-faults=1", "--baseline", monday.path());
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out()).contains("1 unknown, 0 resolved");
+    }
+
+    @Test
     void maxDurationEndsAHungRerunWithoutAPass() {
         Run monday = runCommand("monday", "error", 2);
 

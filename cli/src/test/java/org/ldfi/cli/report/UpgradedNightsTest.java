@@ -72,6 +72,15 @@ class UpgradedNightsTest {
     }
 
     @Test
+    void incompleteFirstNightKeepsTheFormerIds() {
+        Run second = runNight("second", MESH, "--baseline", STORED_NIGHT, "--max-experiments=1");
+        Run third = runNight("third", MESH, "--baseline", second.path());
+
+        assertNight(second, ExitCode.INCOMPLETE, "1 unknown");
+        assertNight(third, ExitCode.OK, "0 new, 2 ongoing, 0 unknown, 0 resolved");
+    }
+
+    @Test
     void ambiguousEntryMustBeRenewedWithoutABaseline() {
         Run night = runNight("second", addDefect(MESH.replace(REQUIRED_CALL, "{}")));
 
