@@ -3,6 +3,7 @@ package org.ldfi.cli;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.ldfi.campaign.TargetProvider;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Target;
 import org.ldfi.targets.TargetFactory;
 
@@ -11,6 +12,11 @@ public record LocalTargets(TargetFactory factory, Supplier<Target> opener) imple
     @Override
     public Target openTarget() {
         return opener.get();
+    }
+
+    @Override
+    public void joinCampaign(CampaignContext campaign) {
+        factory.joinCampaign(campaign);
     }
 
     @Override
