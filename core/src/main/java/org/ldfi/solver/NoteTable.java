@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.ldfi.lineage.AliasCheck;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.RunNotes;

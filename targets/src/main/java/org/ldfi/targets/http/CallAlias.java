@@ -1,6 +1,6 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.solver.AliasCheck;
+import org.ldfi.lineage.AliasCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

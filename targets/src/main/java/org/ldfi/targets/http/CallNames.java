@@ -1,7 +1,7 @@
 package org.ldfi.targets.http;
 
 import org.ldfi.model.RunNotes;
-import org.ldfi.solver.AliasCheck;
+import org.ldfi.lineage.AliasCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package org.ldfi.solver;
+package org.ldfi.lineage;
 
 import java.util.Collection;
 import java.util.HashMap;
@@ -44,7 +44,7 @@ public final class AliasCheck {
     }
 
     /** Records an {@linkplain #isInternalRemark internal} remark, and returns a sentence for each alias that is now refuted. */
-    List<String> addRemark(Remark remark) {
+    public List<String> addRemark(Remark remark) {
         String text = remark.text();
         if (!knownTexts.add(text)) {
             return List.of();
