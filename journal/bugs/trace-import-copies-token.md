@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** Only the Compose import checked paths for tokens, and a peer counted as a connection string only with a colon.
 
-**Fix.** Both imports use `UrlPaths.mayHoldToken`. A slash before an `@` also marks a connection string.
+**Fix.** Both imports use `UrlPaths.mayHoldToken`. A slash before an `@` also marks a connection string. The first version of that pattern missed `token@host:443`.
 
 **Test.** `ImportedAddressesTest`.
 

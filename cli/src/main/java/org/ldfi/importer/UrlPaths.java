@@ -21,8 +21,8 @@ final class UrlPaths {
 
     private static final Pattern LONG_ID = Pattern.compile("(?=\\p{Alpha}*+\\d)\\p{Alnum}{12}");
 
-    /** Oracle's connection strings have the form {@code user/password@host}. */
-    private static final Pattern CONNECTION_STRING_SYNTAX = Pattern.compile("(?s)://|=|^[^:/]*+[:/].*@");
+    /** Without a scheme, a connection string has the form {@code user:password@host}, {@code user/password@host} or {@code token@host:port}. */
+    private static final Pattern CONNECTION_STRING_SYNTAX = Pattern.compile("(?s)://|=|^[^:/]*+[:/].*@|^[^@]++@.*:");
 
     private UrlPaths() {}
 

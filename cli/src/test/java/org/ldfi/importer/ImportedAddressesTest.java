@@ -53,6 +53,7 @@ class ImportedAddressesTest {
             postgres://app:hunter2@store:5432/shop     | store
             https://store/v1?key=hunter2               | store
             app:a@hunter2@tcp(store:3306)/shop         | store
+            hunter2@store:443                          | store
             scott/hunter2@store                        | store
             redis://:hunter2==@store:6379              | store
             dns:///store:50051                         | store

@@ -1,5 +1,7 @@
 package org.ldfi.solver;
 
+import java.util.BitSet;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +15,7 @@ final class Conclusions {
     private final SearchOptions options;
     private final ExperimentTable experiments;
     private final NoteTable notes;
+    private final Supplier<List<BitSet>> requestClasses;
     private final List<String> notices = new ArrayList<>();
     /** Confirmed findings whose sets were withdrawn. Their representatives do fail, but may not be minimal. */
     private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
@@ -20,7 +23,8 @@ final class Conclusions {
     private FindingTable findings;
     private SeenFailures seenFailures;
 
-    Conclusions(SearchOptions options, ExperimentTable experiments, NoteTable notes) {
+    Conclusions(SearchOptions options, ExperimentTable experiments, NoteTable notes, Supplier<List<BitSet>> requestClasses) {
+        this.requestClasses = requestClasses;
         this.options = options;
         this.experiments = experiments;
         this.notes = notes;
@@ -49,13 +53,13 @@ final class Conclusions {
     }
 
     void removeFlakySets() {
-        findings = findings.regroupSets(notes::isFlaky);
+        findings = findings.regroupSets(notes::isFlaky, requestClasses.get());
     }
 
     void requestConfirmations(RunRequests requests) {
         findings.requestConfirmations(requests::requestConfirmation);
         if (findings.hasMisgroupedSet()) {
-            findings = findings.regroupSets(notes::isFlaky);
+            findings = findings.regroupSets(notes::isFlaky, requestClasses.get());
             findings.requestConfirmations(requests::requestConfirmation);
         }
     }

@@ -142,9 +142,9 @@ final class FindingTable {
 
     /**
      * Returns a new table in which each set that ran with missing evidence has the cause of its run, and which lacks the
-     * sets that {@code isFlaky} accepts.
+     * sets that {@code isFlaky} accepts. Other {@code requestClasses} than the run's may lose other spans, so they keep the prediction.
      */
-    FindingTable regroupSets(Predicate<Experiment> isFlaky) {
+    FindingTable regroupSets(Predicate<Experiment> isFlaky, List<BitSet> requestClasses) {
         int round = misgroupedSample == null ? lastRound : misgroupedSample.round() + 1;
         addPendingSets();
         FailingSetDiagram reported = sets.build();
@@ -159,7 +159,8 @@ final class FindingTable {
                         .ifPresent(
                                 requests -> flaky.addSet(new SetLabel(run.seed(), requests, "", true), run.faults()));
             } else if (cause != null && cause.kind() == Outcome.MISSING_EVIDENCE) {
-                findRequests(reported, run)
+                Optional.ofNullable(requestsByRun.get(run))
+                        .or(() -> findEquivalentRequests(reported, run, requestClasses))
                         .ifPresent(requests -> regrouped.addSet(run.seed(), requests, run.faults(), cause));
             }
         }
@@ -175,6 +176,19 @@ final class FindingTable {
     private Optional<BitSet> findRequests(FailingSetDiagram reported, Experiment run) {
         return Optional.ofNullable(requestsByRun.get(run))
                 .or(() -> findLabel(reported, run).map(SetLabel::requests));
+    }
+
+    /** Returns the requests in the class of {@code run} for which {@code reported} has its set. */
+    private Optional<BitSet> findEquivalentRequests(FailingSetDiagram reported, Experiment run, List<BitSet> requestClasses) {
+        int requestIndex = options.requests().indexOf(run.request());
+        return reported.findSubsets(run.faults()).stream()
+                .filter(set -> set.seed() == run.seed() && set.faults().equals(run.faults()) && requestIndex >= 0 && set.requests().get(requestIndex))
+                .findFirst()
+                .map(set -> {
+                    BitSet requests = (BitSet) set.requests().clone();
+                    requestClasses.stream().filter(members -> members.get(requestIndex)).forEach(requests::and);
+                    return requests;
+                });
     }
 
     private Optional<SetLabel> findLabel(FailingSetDiagram reported, Experiment run) {

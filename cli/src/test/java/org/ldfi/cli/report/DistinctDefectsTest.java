@@ -146,6 +146,29 @@ class DistinctDefectsTest {
     }
 
     @Test
+    void setThatLosesOtherSpansForAnotherRequestHasAFindingForEach() {
+        Run run = campaigns.runMesh("out", """
+                version: 1
+                entry: {call: front.get}
+                telemetry:
+                  exports: [{services: [front], step: {call: front.export, attempts: 4, retry_budget: {counter: retries, limit: 3}}}]
+                services:
+                  front:
+                    replicas: 2
+                    endpoints:
+                      get: {steps: [{increment: retries, when: {attribute: plan, in: [free]}}]}
+                      export: {steps: [{call: collector.ingest}]}
+                  collector: {endpoints: {ingest: {}}}
+                requests: [{plan: paid}, {plan: free}]
+                """, "--fault-kinds=partition", "--max-faults=2", "--pack=on");
+
+        assertThat(run.readResult().findings())
+                .filteredOn(finding -> finding.faults().toString().equals("partition:front>collector"))
+                .extracting(FindingRecord::requestIndex)
+                .containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
     void eachVerdictOfAFinalCheckIsABrokenInvariantAfterAHandledFailure() {
         Run run = runCommand("out", """
                 from ldfi_plain import Promises, serve_handlers
