@@ -75,8 +75,10 @@ class HttpExampleIT {
     }
 
     @Test
-    void eachFindingReplaysFiveTimesOutOfFive() throws Exception {
+    void eachFindingReplaysTwentyTimesOutOfTwenty() throws Exception {
         List<FindingRecord> findings = readFindings();
+        // The replays start further JVMs, whose load can exceed the timeouts of the corrected gateway.
+        fixedRun.get();
         Future<LdfiProcess> commandLineReplay = EXECUTOR.submit(() -> runCommand(
                 directory,
                 "./ldfi",
@@ -91,7 +93,7 @@ class HttpExampleIT {
                 Callable<Judgement> replay = () -> EvidenceChecker.checkEvidence(
                                 experiment, factory.openTarget().run(experiment))
                         .judgement();
-                for (Future<Judgement> judgement : EXECUTOR.invokeAll(Collections.nCopies(5, replay))) {
+                for (Future<Judgement> judgement : EXECUTOR.invokeAll(Collections.nCopies(20, replay))) {
                     assertThat(judgement.get().reason()).isEqualTo(finding.reason());
                     assertThat(judgement.get().cause()).isEqualTo(finding.cause());
                 }
