@@ -1,13 +1,13 @@
 package org.ldfi.solver;
 
-import java.util.BitSet;
-import java.util.function.Supplier;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.ldfi.model.Experiment;
 
 /** What a search has concluded so far: its findings, including those of earlier strategies, and its notices. */
@@ -23,7 +23,11 @@ final class Conclusions {
     private FindingTable findings;
     private SeenFailures seenFailures;
 
-    Conclusions(SearchOptions options, ExperimentTable experiments, NoteTable notes, Supplier<List<BitSet>> requestClasses) {
+    Conclusions(
+            SearchOptions options,
+            ExperimentTable experiments,
+            NoteTable notes,
+            Supplier<List<BitSet>> requestClasses) {
         this.requestClasses = requestClasses;
         this.options = options;
         this.experiments = experiments;

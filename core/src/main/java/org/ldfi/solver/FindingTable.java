@@ -179,14 +179,20 @@ final class FindingTable {
     }
 
     /** Returns the requests in the class of {@code run} for which {@code reported} has its set. */
-    private Optional<BitSet> findEquivalentRequests(FailingSetDiagram reported, Experiment run, List<BitSet> requestClasses) {
+    private Optional<BitSet> findEquivalentRequests(
+            FailingSetDiagram reported, Experiment run, List<BitSet> requestClasses) {
         int requestIndex = options.requests().indexOf(run.request());
         return reported.findSubsets(run.faults()).stream()
-                .filter(set -> set.seed() == run.seed() && set.faults().equals(run.faults()) && requestIndex >= 0 && set.requests().get(requestIndex))
+                .filter(set -> set.seed() == run.seed()
+                        && set.faults().equals(run.faults())
+                        && requestIndex >= 0
+                        && set.requests().get(requestIndex))
                 .findFirst()
                 .map(set -> {
                     BitSet requests = (BitSet) set.requests().clone();
-                    requestClasses.stream().filter(members -> members.get(requestIndex)).forEach(requests::and);
+                    requestClasses.stream()
+                            .filter(members -> members.get(requestIndex))
+                            .forEach(requests::and);
                     return requests;
                 });
     }
