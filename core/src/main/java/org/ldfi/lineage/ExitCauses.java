@@ -1,5 +1,6 @@
 package org.ldfi.lineage;
 
+import org.ldfi.model.Judgement;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.ldfi.model.Cause;
@@ -18,6 +19,12 @@ public final class ExitCauses {
         return cause.equals(NO_ANSWER)
                 ? cause.refineEndpoint(faults.faults().stream().map(ExitCauses::getName).distinct().sorted().collect(Collectors.joining(", ")))
                 : cause;
+    }
+
+    /** Returns {@code judgement} as its worker reported it. The faults belong only to the cause of a finding. */
+    public static Judgement removeFaults(Judgement judgement) {
+        Cause cause = judgement.cause();
+        return cause != null && !cause.hasEarlierFormat() && cause.mechanism().equals(NO_ANSWER.mechanism()) && cause.refineEndpoint("").withoutFormerIds().equals(NO_ANSWER) ? judgement.withCause(NO_ANSWER) : judgement;
     }
 
     private static String getName(Fault fault) {

@@ -153,7 +153,7 @@ final class ExperimentTable {
     CountedExperiment getCountedExperiment(int index) {
         int row = countedRows.getInt(index);
         return new CountedExperiment(
-                getExperiment(row), getJudgement(row), PURPOSES[purposes.getByte(row)], rounds.getInt(row));
+                getExperiment(row), ExitCauses.removeFaults(getJudgement(row)), PURPOSES[purposes.getByte(row)], rounds.getInt(row));
     }
 
     private static Judgement replaceDigest(Judgement judgement, long digest) {

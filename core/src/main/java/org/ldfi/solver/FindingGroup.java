@@ -1,5 +1,6 @@
 package org.ldfi.solver;
 
+import org.ldfi.lineage.ExitCauses;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -110,8 +111,7 @@ final class FindingGroup {
                 id,
                 Objects.requireNonNull(judgement.cause()),
                 sample.experiment(),
-                sample.requestIndex(),
-                judgement,
+                sample.requestIndex(), ExitCauses.removeFaults(judgement),
                 counts[sample.requestIndex()],
                 (BitSet) affectedRequests.clone());
     }

@@ -1,6 +1,5 @@
 package org.ldfi.differential;
 
-import org.ldfi.lineage.ExitCauses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -131,8 +130,7 @@ public final class SearchAssertions {
             return EvidenceChecker.checkEvidence(experiment, target.run(experiment))
                     .judgement();
         } catch (TargetException exception) {
-            Judgement judgement = EvidenceChecker.judgeTargetFailure(exception.getMessage());
-            return judgement.withCause(ExitCauses.addFaults(judgement.cause(), experiment.faults()));
+            return EvidenceChecker.judgeTargetFailure(exception.getMessage());
         }
     }
 }
