@@ -1,15 +1,15 @@
 package org.ldfi.cli;
 
-import java.util.stream.Collectors;
-import java.util.function.LongSupplier;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.UnavailableException;
@@ -60,7 +60,6 @@ record ClusterRerunner(
                     client,
                     definition,
                     writer.getDirectory().readResult().scope().targetVersion(),
-                    
                     deadline::getRemainingMs,
                     err);
             return Manifests.isPinnedByContent(writer.getManifest().targetSpec())
@@ -77,7 +76,8 @@ record ClusterRerunner(
 
     @Override
     public List<Rerun> searchScopes(List<Experiment> experiments) {
-        err.println("Searching for other fault sets of " + Formats.formatCount(experiments.size(), "earlier finding") + ".");
+        err.println("Searching for other fault sets of " + Formats.formatCount(experiments.size(), "earlier finding")
+                + ".");
         return runCampaigns(experiments, true);
     }
 
@@ -85,14 +85,17 @@ record ClusterRerunner(
         SearchOptions options = SolverCodec.decodeOptions(definition.getSearchOptions());
         Map<SearchOptions, List<Experiment>> experimentsByScope = experiments.stream()
                 .collect(Collectors.groupingBy(
-                        experiment -> createScope(options, experiment, isSearch), LinkedHashMap::new, Collectors.toList()));
+                        experiment -> createScope(options, experiment, isSearch),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
         List<Map.Entry<SearchOptions, List<Experiment>>> scopes = List.copyOf(experimentsByScope.entrySet());
         List<Rerun> reruns = new ArrayList<>();
         List<Long> campaignIds = new ArrayList<>();
         try (ProgressDisplay display = ProgressDisplay.create(err)) {
             for (int index = 0; index < scopes.size() && remainingMs.getAsLong() > 0; index++) {
                 while (campaignIds.size() < Math.min(scopes.size(), index + MAX_RUNNING_COUNT)) {
-                    campaignIds.add(submitCampaign(scopes.get(campaignIds.size()).getKey()));
+                    campaignIds.add(
+                            submitCampaign(scopes.get(campaignIds.size()).getKey()));
                 }
                 CampaignStatus status;
                 do {
@@ -117,7 +120,9 @@ record ClusterRerunner(
         FaultSet faults = experiment.faults();
         return new SearchOptions(
                 faults.size(),
-                options.maxCrashes() < options.maxFaults() ? Math.min(options.maxCrashes(), faults.size()) : faults.size(),
+                options.maxCrashes() < options.maxFaults()
+                        ? Math.min(options.maxCrashes(), faults.size())
+                        : faults.size(),
                 List.of(experiment.seed()),
                 List.of(experiment.request()),
                 isSearch ? options.filter() : new FaultFilter(options.filter().kinds(), faults.getIds(), List.of()),
@@ -143,14 +148,17 @@ record ClusterRerunner(
     private List<Rerun> readReruns(Experiment experiment, CampaignStatus status, boolean isSearch) {
         CampaignSummary summary = status.getSummary();
         if (status.hasStall() && status.getFindingsCount() == 0) {
-            return List.of(Rerun.ofProblem(experiment, status.getStall().getReason().lines().findFirst().orElse("")));
+            return List.of(Rerun.ofProblem(
+                    experiment,
+                    status.getStall().getReason().lines().findFirst().orElse("")));
         }
         if (!hasSameBuild(summary)) {
             return List.of();
         }
         List<Rerun> reruns = new ArrayList<>();
         CampaignClient.decodeFindings(status)
-                .forEach(finding -> reruns.add(Rerun.of(finding.experiment(), finding.judgement().withCause(finding.cause()), true)));
+                .forEach(finding -> reruns.add(
+                        Rerun.of(finding.experiment(), finding.judgement().withCause(finding.cause()), true)));
         if (summary.getStopReason() != StopReason.STOP_REASON_COMPLETE && !summary.getHasEmptyScope()) {
             return reruns;
         }
@@ -172,6 +180,7 @@ record ClusterRerunner(
                 && client.listCampaigns().stream()
                         .filter(first -> first.getSubmissionKey().equals(definition.getSubmissionKey()))
                         .flatMap(first -> first.getBuildChecksumsMap().entrySet().stream())
-                        .allMatch(pinned -> pinned.getValue().equals(summary.getBuildChecksumsOrDefault(pinned.getKey(), pinned.getValue())));
+                        .allMatch(pinned -> pinned.getValue()
+                                .equals(summary.getBuildChecksumsOrDefault(pinned.getKey(), pinned.getValue())));
     }
 }

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.TargetProvider;
@@ -53,7 +52,6 @@ public record LocalRerunner(CampaignDirectory directory, TraceSource source, Lon
                                 new CampaignClient(cluster.getClient()),
                                 definition,
                                 directory.readResult().scope().targetVersion(),
-                                
                                 remainingMs,
                                 err)
                         .searchScopes(experiments);

@@ -210,7 +210,9 @@ final class ProvisionalCampaign {
                 // A search knows only the gaps that its answers carried, and not those that the wait has shown.
                 boolean hasGap = answers != null
                         && answers.listNotices().stream().anyMatch(notice -> notice.startsWith(RunNotes.GAP_PREFIX));
-                return reruns.stream().filter(rerun -> !(hasGap && rerun.searchComplete())).toList();
+                return reruns.stream()
+                        .filter(rerun -> !(hasGap && rerun.searchComplete()))
+                        .toList();
             });
         } catch (IncompleteException e) {
             err.println("The reruns of earlier findings have no answer: "

@@ -1,14 +1,12 @@
 package org.ldfi.cli;
 
-import java.util.function.UnaryOperator;
 import static org.ldfi.campaign.proto.StopReason.STOP_REASON_MIXED_VERSIONS;
 
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.TargetProvider;
@@ -20,7 +18,6 @@ import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.cli.report.ReportOptions;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.model.InputException;
-import org.ldfi.model.Target;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.StopReason;

@@ -1,15 +1,15 @@
 package org.ldfi.cli;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.function.Supplier;
-import java.util.Objects;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -82,7 +82,8 @@ final class RunDeadline {
         thread.setDaemon(true);
         thread.start();
         try {
-            return task.get(Math.max(MIN_READ_TIMEOUT_MS - elapsedMs.getAsLong(), getCallTimeoutMs()), TimeUnit.MILLISECONDS);
+            return task.get(
+                    Math.max(MIN_READ_TIMEOUT_MS - elapsedMs.getAsLong(), getCallTimeoutMs()), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
             if (e.getCause() instanceof Error error) {
                 throw error;

@@ -86,7 +86,8 @@ final class AcceptanceTable {
                     usedIds.add(id);
                 }
             }
-            if (hasTwoDefects(finding) && finding.faults().size() > 0
+            if (hasTwoDefects(finding)
+                    && finding.faults().size() > 0
                     && ProblemGroups.findCounterFinding(finding, findings)
                             .filter(this::isAccepted)
                             .isEmpty()) {

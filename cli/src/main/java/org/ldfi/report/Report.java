@@ -135,7 +135,10 @@ public record Report(
     public static String describeVerdict(CampaignResult result, List<Comparison.Change> changes) {
         return describeVerdict(
                 result,
-                changes.stream().filter(change -> change.status().isFailing() && !result.findings().contains(change.finding())).count(),
+                changes.stream()
+                        .filter(change -> change.status().isFailing()
+                                && !result.findings().contains(change.finding()))
+                        .count(),
                 changes.stream().filter(Comparison.Change::rerunMissing).count());
     }
 

@@ -28,7 +28,9 @@ public final class ClientResult {
     /** Returns {@code cause} with {@code result}, unless that is generic or the entry result of a mesh. */
     public static Cause addResult(Cause cause, String result) {
         String masked = maskResult(result);
-        return result.startsWith(Results.ENTRY_PREFIX) || GENERIC_RESULTS.contains(masked) || cause.mechanism().endsWith(" " + masked)
+        return result.startsWith(Results.ENTRY_PREFIX)
+                        || GENERIC_RESULTS.contains(masked)
+                        || cause.mechanism().endsWith(" " + masked)
                 ? cause
                 : cause.refineResult(masked);
     }

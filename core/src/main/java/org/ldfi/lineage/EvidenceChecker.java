@@ -1,6 +1,5 @@
 package org.ldfi.lineage;
 
-import org.ldfi.model.SpanKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -17,6 +16,7 @@ import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
 import org.ldfi.model.RunJudge;
 import org.ldfi.model.RunNotes;
+import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
 
 /** Judges a target's answer. An experiment passes only with a reported pass and complete, consistent evidence. */
@@ -54,7 +54,10 @@ public final class EvidenceChecker {
         } else {
             String reason = getReason(evidence).isEmpty() ? root.getResult() : getReason(evidence);
             judgement = createJudgement(
-                    addEntryEndpoint(findViolationCause(evidence, root, reason), evidence, root), reason, tree, evidence);
+                    addEntryEndpoint(findViolationCause(evidence, root, reason), evidence, root),
+                    reason,
+                    tree,
+                    evidence);
         }
         return new CheckedEvidence(judgement, root);
     }
@@ -132,7 +135,9 @@ public final class EvidenceChecker {
                         cause.kind(),
                         origin.service(),
                         SpanNames.maskUrlIds(origin.subject()),
-                        SpanNames.maskUrlIds(origin.mechanism()) + FailurePath.EFFECT_SEPARATOR + removeNumbers(reason)))
+                        SpanNames.maskUrlIds(origin.mechanism())
+                                + FailurePath.EFFECT_SEPARATOR
+                                + removeNumbers(reason)))
                 .refine(origin.service(), origin.subject(), prefix + describeEffect(reason))
                 .refineEndpoint(Objects.requireNonNull(origin.endpoint()));
     }

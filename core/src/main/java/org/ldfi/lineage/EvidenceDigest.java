@@ -1,10 +1,10 @@
 package org.ldfi.lineage;
 
-import org.ldfi.model.ExceededMaximum;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
@@ -50,7 +50,8 @@ final class EvidenceDigest {
                 .max()
                 .orElse(-1);
         List<SpanNode> tests = root.children.stream()
-                .filter(child -> child.getStage() > failedStage && child.getName().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
+                .filter(child -> child.getStage() > failedStage
+                        && child.getName().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
                 .toList();
         Span withoutTests = span.withPosition(span.id(), span.parent(), span.childCount() - tests.size());
         return hashSpan(root.positionHash, span)

@@ -1,30 +1,40 @@
 package org.ldfi.lineage;
 
-import org.ldfi.model.Judgement;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Invocation;
+import org.ldfi.model.Judgement;
 
 /** Tells the exits of a target command apart. They leave no trace, so only the faults show where they happen. */
 public final class ExitCauses {
-    private static final Cause NO_ANSWER = Objects.requireNonNull(EvidenceChecker.judgeTargetFailure("").cause());
+    private static final Cause NO_ANSWER =
+            Objects.requireNonNull(EvidenceChecker.judgeTargetFailure("").cause());
 
     private ExitCauses() {}
 
     /** If {@code cause} is that of a missing answer, returns it with the services and calls of {@code faults} as its endpoint. */
     public static Cause addFaults(Cause cause, FaultSet faults) {
         return cause.equals(NO_ANSWER)
-                ? cause.refineEndpoint(faults.faults().stream().map(ExitCauses::getName).distinct().sorted().collect(Collectors.joining(", ")))
+                ? cause.refineEndpoint(faults.faults().stream()
+                        .map(ExitCauses::getName)
+                        .distinct()
+                        .sorted()
+                        .collect(Collectors.joining(", ")))
                 : cause;
     }
 
     /** Returns {@code judgement} as its worker reported it. The faults belong only to the cause of a finding. */
     public static Judgement removeFaults(Judgement judgement) {
         Cause cause = judgement.cause();
-        return cause != null && !cause.hasEarlierFormat() && cause.mechanism().equals(NO_ANSWER.mechanism()) && cause.refineEndpoint("").withoutFormerIds().equals(NO_ANSWER) ? judgement.withCause(NO_ANSWER) : judgement;
+        return cause != null
+                        && !cause.hasEarlierFormat()
+                        && cause.mechanism().equals(NO_ANSWER.mechanism())
+                        && cause.refineEndpoint("").withoutFormerIds().equals(NO_ANSWER)
+                ? judgement.withCause(NO_ANSWER)
+                : judgement;
     }
 
     private static String getName(Fault fault) {

@@ -1,6 +1,5 @@
 package org.ldfi.lineage;
 
-import org.ldfi.model.ExceededMaximum;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;

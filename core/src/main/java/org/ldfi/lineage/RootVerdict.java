@@ -26,7 +26,9 @@ final class RootVerdict {
             List<TraceNode> unordered = tests.stream()
                     .filter(test -> test.getStage() == source.getStage())
                     .toList();
-            return unordered.size() > 1 ? refineCheck(cause, result, unordered) : ExceededMaximum.addCounter(cause, result);
+            return unordered.size() > 1
+                    ? refineCheck(cause, result, unordered)
+                    : ExceededMaximum.addCounter(cause, result);
         }
         // The client may have recovered from the failed call, so the result can be another defect than that call's.
         boolean isVerdict = !tests.isEmpty() || result.equals(Results.FINAL_CHECK_FAILED) || result.equals("invalid");

@@ -65,8 +65,8 @@ public record Cause(
 
     /** Returns {@code exact} with the kind of this cause, and with its ids as further former ids. */
     public Cause refine(Cause exact) {
-        Cause refined =
-                new Cause(kind, exact.service, exact.endpoint, exact.subject, exact.mechanism, exact.result, formerId, otherIds);
+        Cause refined = new Cause(
+                kind, exact.service, exact.endpoint, exact.subject, exact.mechanism, exact.result, formerId, otherIds);
         if (!refined.equals(this)) {
             refined = refined.withFormerId(computeId());
         }

@@ -1,12 +1,12 @@
 package org.ldfi.solver;
 
-import org.ldfi.lineage.ExitCauses;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.ExitCauses;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Interner;
@@ -153,7 +153,10 @@ final class ExperimentTable {
     CountedExperiment getCountedExperiment(int index) {
         int row = countedRows.getInt(index);
         return new CountedExperiment(
-                getExperiment(row), ExitCauses.removeFaults(getJudgement(row)), PURPOSES[purposes.getByte(row)], rounds.getInt(row));
+                getExperiment(row),
+                ExitCauses.removeFaults(getJudgement(row)),
+                PURPOSES[purposes.getByte(row)],
+                rounds.getInt(row));
     }
 
     private static Judgement replaceDigest(Judgement judgement, long digest) {

@@ -1,6 +1,5 @@
 package org.ldfi.solver;
 
-import org.ldfi.lineage.ExitCauses;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.ExitCauses;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.solver.diagram.SetLabel;
@@ -111,7 +111,8 @@ final class FindingGroup {
                 id,
                 Objects.requireNonNull(judgement.cause()),
                 sample.experiment(),
-                sample.requestIndex(), ExitCauses.removeFaults(judgement),
+                sample.requestIndex(),
+                ExitCauses.removeFaults(judgement),
                 counts[sample.requestIndex()],
                 (BitSet) affectedRequests.clone());
     }

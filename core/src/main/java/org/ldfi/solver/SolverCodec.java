@@ -312,7 +312,7 @@ public final class SolverCodec {
                 .setSubject(cause.subject())
                 .setMechanism(cause.mechanism())
                 .setResult(cause.result())
-.addAllOtherIds(cause.otherIds());
+                .addAllOtherIds(cause.otherIds());
         if (cause.endpoint() != null) {
             builder.setEndpoint(cause.endpoint());
         }
@@ -328,7 +328,8 @@ public final class SolverCodec {
                 message.getService(),
                 message.hasEndpoint() ? message.getEndpoint() : null,
                 message.getSubject(),
-                message.getMechanism(), message.getResult(),
+                message.getMechanism(),
+                message.getResult(),
                 message.hasFormerId() ? message.getFormerId() : null,
                 List.copyOf(message.getOtherIdsList()));
     }

@@ -124,8 +124,9 @@ class FailurePathTest {
                 createSpan(7, 2, "db@1", "unavailable", 0, createRpc("db.0")));
 
         assertThat(cause)
-                .isEqualTo(
-                        createViolation("front", "db", "no attempt succeeded").refineEndpoint("front").refineResult("status _"));
+                .isEqualTo(createViolation("front", "db", "no attempt succeeded")
+                        .refineEndpoint("front")
+                        .refineResult("status _"));
     }
 
     @Test

@@ -1,22 +1,20 @@
 package org.ldfi.cli.report;
 
-import org.ldfi.report.Report;
-import org.ldfi.cli.LocalRerunner;
 import static org.ldfi.report.text.Formats.sanitizeText;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.LocalRerunner;
 import org.ldfi.cli.Subcommand;
+import org.ldfi.report.Report;
 import org.ldfi.report.compare.CampaignComparer;
 import org.ldfi.report.compare.Comparison;
-import org.ldfi.report.compare.TraceRerunner;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.store.StoreJson;
-import org.ldfi.report.text.ResultText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -48,9 +46,7 @@ public final class CompareCommand extends Subcommand {
                 current,
                 false,
                 source -> CampaignComparer.compareCampaigns(
-                        baseline,
-                        current,
-                        new LocalRerunner(current, source, () -> Long.MAX_VALUE, getErr())));
+                        baseline, current, new LocalRerunner(current, source, () -> Long.MAX_VALUE, getErr())));
         if (isJson) {
             getOut().println(StoreJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(comparison));
         } else {

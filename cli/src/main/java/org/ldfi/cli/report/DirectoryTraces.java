@@ -1,7 +1,7 @@
 package org.ldfi.cli.report;
 
-import org.ldfi.cli.LocalTargets;
 import java.util.function.Function;
+import org.ldfi.cli.LocalTargets;
 import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.trace.TraceSource;
@@ -55,6 +55,7 @@ final class DirectoryTraces {
         int concurrency = Math.min(
                 Math.min(workerCount, MAX_CONCURRENCY),
                 factory.getMaxConcurrency().orElse(MAX_CONCURRENCY));
-        return TraceSource.ofTargets(new LocalTargets(factory, factory::openTarget), Math.max(1, concurrency), isEmulated);
+        return TraceSource.ofTargets(
+                new LocalTargets(factory, factory::openTarget), Math.max(1, concurrency), isEmulated);
     }
 }

@@ -1,8 +1,5 @@
 package org.ldfi.cli.report;
 
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import org.ldfi.cli.LocalRerunner;
 import static org.ldfi.report.text.Formats.sanitizeText;
 
 import java.io.IOException;
@@ -21,6 +18,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.cli.LocalRerunner;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
 import org.ldfi.report.Report;
@@ -30,7 +28,6 @@ import org.ldfi.report.compare.CampaignComparer;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.compare.StoredAcceptances;
-import org.ldfi.report.compare.TraceRerunner;
 import org.ldfi.report.compare.WarmStart;
 import org.ldfi.report.format.FindingText;
 import org.ldfi.report.format.HtmlReport;
@@ -47,7 +44,9 @@ import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of every command that writes a campaign's reports. */
 public final class ReportOptions {
@@ -154,8 +153,8 @@ public final class ReportOptions {
             UnaryOperator<Rerunner> rerunnerAdapter,
             List<Acceptance> acceptances) {
         new StoredAcceptances(acceptances).write(directory);
-        Rerunner rerunner = rerunnerAdapter.apply(
-                new LocalRerunner(directory, source, remainingMs, command.commandLine().getErr()));
+        Rerunner rerunner = rerunnerAdapter.apply(new LocalRerunner(
+                directory, source, remainingMs, command.commandLine().getErr()));
         Comparison comparison = baselinePath == null
                 ? CampaignComparer.completeComparison(directory, rerunner).orElse(null)
                 : CampaignComparer.compareCampaigns(CampaignDirectory.open(baselinePath), directory, rerunner);

@@ -1,6 +1,5 @@
 package org.ldfi.cli.report;
 
-import org.ldfi.report.Report;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import org.ldfi.cli.ResultSummary;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.model.InputException;
 import org.ldfi.report.DiagnosisFile;
+import org.ldfi.report.Report;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnoses;
@@ -24,7 +24,6 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.Formats;
-import org.ldfi.report.text.ResultText;
 import org.ldfi.report.trace.Trace;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -53,7 +52,8 @@ public final class ShowCommand extends Subcommand {
                 ResultSummary.printProblem(problem, result, getOut());
                 getOut().println();
             }
-            getOut().println(Report.describeVerdict(result, Comparison.read(directory).map(Comparison::changes).orElse(List.of())));
+            getOut().println(Report.describeVerdict(
+                    result, Comparison.read(directory).map(Comparison::changes).orElse(List.of())));
         } else if (id.startsWith(Problem.ID_PREFIX)) {
             printProblem(selectProblem(readProblems(directory), id), result);
         } else {

@@ -1,8 +1,8 @@
 package org.ldfi.report.compare;
 
-import org.ldfi.report.store.FindingRecord;
-import org.ldfi.model.Cause;
 import java.time.LocalDate;
+import org.ldfi.model.Cause;
+import org.ldfi.report.store.FindingRecord;
 
 /**
  * A decision that a known finding, or every finding of a problem, does not fail the build. It never changes the verdict.

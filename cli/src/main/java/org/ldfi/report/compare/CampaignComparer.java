@@ -22,7 +22,6 @@ import org.ldfi.report.compare.Comparison.Status;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.store.StopReason;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -113,7 +112,10 @@ public final class CampaignComparer {
     private Comparison createComparison(CampaignDirectory current, Rerunner rerunner) {
         RerunTable table = new RerunTable(current, coverage);
         table.collectEvidence(
-                absentChangesById.values().stream().map(change -> change.finding().toExperiment()).toList(), rerunner);
+                absentChangesById.values().stream()
+                        .map(change -> change.finding().toExperiment())
+                        .toList(),
+                rerunner);
         List<Rerun> reruns = table.getReruns();
         Map<String, Change> changesById = new LinkedHashMap<>();
         presentChanges.forEach(change -> changesById.put(change.finding().id(), change));
@@ -197,7 +199,8 @@ public final class CampaignComparer {
                         .flatMap(run -> findRenamedFailure(finding, run).stream())
                         .findFirst());
         boolean isObsolete = table.hasObsoleteRequest(experiment);
-        if (sameFailure.isPresent() && !table.hasObsoleteRequest(sameFailure.get().toExperiment())) {
+        if (sameFailure.isPresent()
+                && !table.hasObsoleteRequest(sameFailure.get().toExperiment())) {
             return earlier.createSuccessor(
                     Status.ONGOING,
                     sameFailure.get(),
@@ -209,7 +212,8 @@ public final class CampaignComparer {
             return withStatus(earlier, Status.UNKNOWN, "This campaign predicted it, and ended before confirming it.");
         }
         String maskingId = maskingIdsById.getOrDefault(
-                finding.id(), ownReruns.stream()
+                finding.id(),
+                ownReruns.stream()
                         .filter(run -> run.cause() != null && !run.isFaultFreeFailure())
                         .map(Rerun::findingId)
                         .findFirst()
@@ -233,8 +237,8 @@ public final class CampaignComparer {
         if (table.isSearched(experiment)) {
             String search = " up to size " + experiment.faults().size() + " does not find it.";
             return isObsolete
-                    ? earlier.markObsolete("Its request is obsolete, and a search of the nearest sampled request" + search
-                            + describeProblem(ownReruns) + " Later campaigns do not inherit it.")
+                    ? earlier.markObsolete("Its request is obsolete, and a search of the nearest sampled request"
+                            + search + describeProblem(ownReruns) + " Later campaigns do not inherit it.")
                     : withStatus(earlier, Status.RESOLVED, "A search of its seed and request" + search);
         }
         boolean isRerunMissing = table.needsRerun(experiment);
@@ -250,10 +254,14 @@ public final class CampaignComparer {
         if (!problem.isEmpty() && !needsSearch) {
             return problem + describeRequestRemedy(finding);
         }
-        return (needsSearch ? " No rerun reached its faults, and no search for other sets finished." : " No rerun gave an answer.")
+        return (needsSearch
+                        ? " No rerun reached its faults, and no search for other sets finished."
+                        : " No rerun gave an answer.")
                 + " Accept it, or run a campaign with this baseline, --seed " + finding.seed() + " and --max-faults "
                 + finding.faults().size()
-                + (table.hasObsoleteRequest(experiment) ? "." : " on the request " + finding.request().attributes() + ".");
+                + (table.hasObsoleteRequest(experiment)
+                        ? "."
+                        : " on the request " + finding.request().attributes() + ".");
     }
 
     /** Returns a sentence on why the request of {@code reruns} does not work, or the empty string. */
@@ -267,7 +275,8 @@ public final class CampaignComparer {
     }
 
     private static String describeRequestRemedy(FindingRecord finding) {
-        return " If the request " + finding.request().attributes() + " is obsolete, leave it out of the sample and accept the id "
+        return " If the request " + finding.request().attributes()
+                + " is obsolete, leave it out of the sample and accept the id "
                 + RerunTable.computeRequestId(finding.request()) + " for one campaign.";
     }
 

@@ -1,24 +1,24 @@
 package org.ldfi.report.compare;
 
-import org.ldfi.report.store.CampaignResult;
 import java.nio.file.Path;
-import java.util.Optional;
-import org.ldfi.lineage.ClientResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.ClientResult;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.ExceededMaximum;
 import org.ldfi.report.DiagnosisFile;
 import org.ldfi.report.problem.ProblemGroups;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -47,11 +47,13 @@ final class FormerIds {
         }
         return Comparison.readPending(directory)
                 .filter(pending -> pending.baselineStartedAt().isBefore(result.startedAt())
-                        && pending.changes().stream().anyMatch(change -> change.finding().cause().hasEarlierFormat()))
+                        && pending.changes().stream()
+                                .anyMatch(change -> change.finding().cause().hasEarlierFormat()))
                 .flatMap(pending -> Optional.of(Path.of(pending.baseline()))
                         .filter(CampaignDirectory::holdsCampaign)
                         .map(CampaignDirectory::open)
-                        .filter(earlier -> earlier.hasResult() && earlier.readResult().startedAt().equals(pending.baselineStartedAt())))
+                        .filter(earlier -> earlier.hasResult()
+                                && earlier.readResult().startedAt().equals(pending.baselineStartedAt())))
                 .flatMap(FormerIds::findEarlierRelease);
     }
 

@@ -37,7 +37,8 @@ final class RerunTable {
         this.coverage = coverage;
         options = current.readManifest().options();
         isComplete = current.readResult().stopReason() == StopReason.COMPLETE;
-        reruns = new ArrayList<>(Comparison.read(current).map(Comparison::reruns).orElse(List.of()));
+        reruns =
+                new ArrayList<>(Comparison.read(current).map(Comparison::reruns).orElse(List.of()));
         reruns.removeIf(rerun -> rerun.cause() == null && !rerun.findingId().isEmpty());
         acceptedIds = StoredAcceptances.read(current).stream()
                 .filter(acceptance -> !acceptance.isExpired(LocalDate.now(ZoneOffset.UTC)))
@@ -47,12 +48,17 @@ final class RerunTable {
 
     /** Returns the id whose acceptance declares {@code request} obsolete. */
     static String computeRequestId(Request request) {
-        return new Cause(Outcome.VIOLATION, "", "obsolete request", StoreJson.MAPPER.writeValueAsString(request.attributes()))
+        return new Cause(
+                        Outcome.VIOLATION,
+                        "",
+                        "obsolete request",
+                        StoreJson.MAPPER.writeValueAsString(request.attributes()))
                 .computeId();
     }
 
     void collectEvidence(List<Experiment> experiments, Rerunner rerunner) {
-        List<Experiment> uncovered = experiments.stream().filter(this::needsRerun).toList();
+        List<Experiment> uncovered =
+                experiments.stream().filter(this::needsRerun).toList();
         addReruns(
                 uncovered.stream()
                         .filter(experiment -> !hasObsoleteRequest(experiment)
@@ -100,7 +106,8 @@ final class RerunTable {
         return !options.requests().contains(experiment.request())
                 && (acceptedIds.contains(computeRequestId(experiment.request()))
                         || findReruns(experiment).stream()
-                                .anyMatch(rerun -> rerun.isProblem() && rerun.reason().contains(MISSING_ATTRIBUTE_TEXT)));
+                                .anyMatch(rerun ->
+                                        rerun.isProblem() && rerun.reason().contains(MISSING_ATTRIBUTE_TEXT)));
     }
 
     /** Returns whether a complete search covers {@code experiment}, with the nearest sampled request in place of an obsolete one. */
@@ -111,7 +118,8 @@ final class RerunTable {
 
     private Experiment replaceObsoleteRequest(Experiment experiment) {
         return hasObsoleteRequest(experiment)
-                ? new Experiment(experiment.seed(), WarmStart.findNearest(experiment.request(), options), experiment.faults())
+                ? new Experiment(
+                        experiment.seed(), WarmStart.findNearest(experiment.request(), options), experiment.faults())
                 : experiment;
     }
 }

@@ -1,7 +1,7 @@
 package org.ldfi.report.compare;
 
-import java.util.function.Function;
 import java.util.List;
+import java.util.function.Function;
 import org.ldfi.model.Experiment;
 import org.ldfi.report.compare.Comparison.Rerun;
 

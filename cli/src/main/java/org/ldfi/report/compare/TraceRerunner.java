@@ -67,7 +67,8 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
 
     /** Real services give no pass for a set with a fault that met no call. */
     private static boolean hasUnfiredFault(Judgement judgement) {
-        String flakiness = Objects.requireNonNullElse(judgement.notes(), RunNotes.NONE).flakiness();
+        String flakiness =
+                Objects.requireNonNullElse(judgement.notes(), RunNotes.NONE).flakiness();
         return flakiness != null && flakiness.contains("did not fire");
     }
 

@@ -1,6 +1,5 @@
 package org.ldfi.report.format;
 
-import org.ldfi.report.problem.ProblemGroups;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -14,6 +13,7 @@ import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.diagnosis.DiagnosisTree;
 import org.ldfi.report.problem.Problem;
+import org.ldfi.report.problem.ProblemGroups;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
@@ -100,7 +100,8 @@ public final class FindingText {
         }
         boolean isFormerProblem = !acceptance.id().equals(ProblemGroups.computeOwnProblemId(finding))
                 && acceptance.id().equals(ProblemGroups.computeFormerProblemId(finding.cause()));
-        if (!entry.accepted() && (isFormerProblem || finding.cause().listFormerIds().contains(acceptance.id()))) {
+        if (!entry.accepted()
+                && (isFormerProblem || finding.cause().listFormerIds().contains(acceptance.id()))) {
             return "not accepted: renew the entry " + acceptance.id() + " (owner " + acceptance.owner()
                     + "), whose id several defects can share; if it was written for this one, change its id to "
                     + (isFormerProblem ? ProblemGroups.computeOwnProblemId(finding) : finding.id());

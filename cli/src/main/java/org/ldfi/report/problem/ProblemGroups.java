@@ -177,7 +177,9 @@ public final class ProblemGroups {
             return ProblemKey.of(finding.cause());
         }
         ProblemKey key = getOwnKey(finding);
-        return key.kind() == ProblemKind.UNHANDLED_CALLS ? ProblemKey.ofCalls(findCoveringService(key.service())).withResult(key.result()) : key;
+        return key.kind() == ProblemKind.UNHANDLED_CALLS
+                ? ProblemKey.ofCalls(findCoveringService(key.service())).withResult(key.result())
+                : key;
     }
 
     private String findCoveringService(String service) {

@@ -31,7 +31,8 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
     }
 
     static ProblemKey of(Cause cause) {
-        boolean isExit = cause.kind() == Outcome.MISSING_EVIDENCE && cause.subject().equals("target");
+        boolean isExit =
+                cause.kind() == Outcome.MISSING_EVIDENCE && cause.subject().equals("target");
         return ofOrigin(cause).withResult(isExit ? Objects.toString(cause.endpoint(), "") : cause.result());
     }
 
@@ -107,7 +108,9 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
     }
 
     String computeId() {
-        String digest = new Cause(Outcome.VIOLATION, service, subject, kind.name() + " " + detail).refineResult(result).computeId();
+        String digest = new Cause(Outcome.VIOLATION, service, subject, kind.name() + " " + detail)
+                .refineResult(result)
+                .computeId();
         return Problem.ID_PREFIX + digest.substring(0, ID_DIGIT_COUNT);
     }
 }

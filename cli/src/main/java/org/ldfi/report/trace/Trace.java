@@ -1,12 +1,12 @@
 package org.ldfi.report.trace;
 
-import org.ldfi.model.Cause;
-import org.ldfi.lineage.ExitCauses;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.lineage.ExitCauses;
+import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Exchange;
 import org.ldfi.model.Experiment;

@@ -1,7 +1,5 @@
 package org.ldfi.report.trace;
 
-import org.jspecify.annotations.Nullable;
-import org.ldfi.campaign.TargetProvider;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.TargetProvider;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
 import org.ldfi.model.InvalidRequestException;
@@ -26,12 +26,17 @@ import org.ldfi.model.TargetException;
  * @param targets lets a campaign run on the same target; null if that is unavailable
  */
 public record TraceSource(
-        Function<Experiment, Trace> fetcher, int concurrency, boolean isEmulated, Supplier<List<CallSite>> modelCalls, TargetProvider.@Nullable Factory targets) {
+        Function<Experiment, Trace> fetcher,
+        int concurrency,
+        boolean isEmulated,
+        Supplier<List<CallSite>> modelCalls,
+        TargetProvider.@Nullable Factory targets) {
     private static final long EMULATED_GRACE_MS = 4_000;
 
     /** Returns a source that runs each experiment in a fresh target. */
     public static TraceSource ofTargets(TargetProvider.Factory targets, int concurrency, boolean isEmulated) {
-        return new TraceSource(experiment -> runExperiment(targets, experiment), concurrency, isEmulated, List::of, targets);
+        return new TraceSource(
+                experiment -> runExperiment(targets, experiment), concurrency, isEmulated, List::of, targets);
     }
 
     /** Returns a source that runs nothing. {@code problem} is a clause that says why. */
@@ -47,14 +52,17 @@ public record TraceSource(
                         .orElseGet(() -> fetcher.apply(experiment)),
                 concurrency,
                 isEmulated,
-modelCalls, targets);
+                modelCalls,
+                targets);
     }
 
     /** Returns a source that interrupts a run when the time that {@code remainingMs} gives has passed, and then starts none. */
     public TraceSource withTimeLimit(LongSupplier remainingMs) {
         // An emulated run is short, so it needs no interrupt, and a short campaign keeps its diagnoses.
         Function<Experiment, Trace> limited = isEmulated
-                ? experiment -> remainingMs.getAsLong() > -EMULATED_GRACE_MS ? fetcher.apply(experiment) : fetchWithin(experiment, 0)
+                ? experiment -> remainingMs.getAsLong() > -EMULATED_GRACE_MS
+                        ? fetcher.apply(experiment)
+                        : fetchWithin(experiment, 0)
                 : experiment -> fetchWithin(experiment, remainingMs.getAsLong());
         return new TraceSource(limited, concurrency, isEmulated, modelCalls, targets);
     }

@@ -107,10 +107,13 @@ class AcceptanceScopeTest {
         Run monday = campaigns.runMesh("monday", mesh.formatted(50), "--max-faults=1");
         Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(5), "--max-faults=1");
 
-        String output = reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS).out();
+        String output = reportWithAcceptances(tuesday, monday)
+                .assertExitCode(ExitCode.FINDINGS)
+                .out();
 
         String id = output.replaceAll("(?s).*add the id (\\w+).*", "$1");
-        execute("report", tuesday.path(), "--accepted", writeAcceptances(Stream.of(id))).assertExitCode(ExitCode.OK);
+        execute("report", tuesday.path(), "--accepted", writeAcceptances(Stream.of(id)))
+                .assertExitCode(ExitCode.OK);
     }
 
     @ParameterizedTest
@@ -122,7 +125,8 @@ class AcceptanceScopeTest {
                 expect: {counters: {beacons: {max: 1}, charges: {max: 1}}}
                 services: {shop: {replicas: 2, endpoints: {pay: {steps: [{increment: beacons}, {increment: charges%s}]}}}}
                 """;
-        Run monday = campaigns.runMesh("monday", mesh.formatted(", when: {counter: charges, below: 1}"), "--max-faults=1", "--search", search);
+        Run monday = campaigns.runMesh(
+                "monday", mesh.formatted(", when: {counter: charges, below: 1}"), "--max-faults=1", "--search", search);
 
         Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(""), "--max-faults=1", "--search", search);
 
@@ -153,12 +157,14 @@ class AcceptanceScopeTest {
     /** Reports {@code run} against {@code baseline}, with all findings and problems of that baseline accepted. */
     private CommandResult reportWithAcceptances(Run run, Run baseline) {
         Path file = writeAcceptances(Stream.concat(
-                listFindingIds(baseline).stream(), baseline.readProblems().stream().map(Problem::id)));
+                listFindingIds(baseline).stream(),
+                baseline.readProblems().stream().map(Problem::id)));
         return execute("report", run.path(), "--baseline", baseline.path(), "--accepted", file);
     }
 
     private Path writeAcceptances(Stream<String> ids) {
-        List<String> entries = ids.map("{id: '%s', reason: Known., owner: shop, expires: 2999-01-01}"::formatted).toList();
+        List<String> entries = ids.map("{id: '%s', reason: Known., owner: shop, expires: 2999-01-01}"::formatted)
+                .toList();
         return campaigns.writeFile("accepted.yaml", "{version: 1, accepted: " + entries + "}");
     }
 

@@ -210,7 +210,9 @@ class ComparisonTest {
         Change change = runAgainstBaseline("tonight", renamedMesh, "--max-faults", 1);
 
         assertThat(change.explanation()).startsWith("A search of its seed and request up to size 2");
-        assertThat(execute("report", campaigns.root().resolve("tonight")).assertExitCode(ExitCode.FINDINGS).out())
+        assertThat(execute("report", campaigns.root().resolve("tonight"))
+                        .assertExitCode(ExitCode.FINDINGS)
+                        .out())
                 .contains("1 new", "vault");
     }
 

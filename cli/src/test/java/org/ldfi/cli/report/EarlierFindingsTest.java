@@ -222,11 +222,16 @@ class EarlierFindingsTest {
         assertThat(output).contains("0 new, 0 ongoing, 1 unknown", "fails with no fault injected");
         Path acceptance = writeAcceptance(output.replaceAll("(?s).*accept the id (\\w+).*", "$1"));
         // The defect remains for the other request, so the entry must not close its finding.
-        assertThat(execute("report", tuesday.path(), "--accepted", acceptance).assertExitCode(ExitCode.FINDINGS).out())
+        assertThat(execute("report", tuesday.path(), "--accepted", acceptance)
+                        .assertExitCode(ExitCode.FINDINGS)
+                        .out())
                 .contains("0 new, 1 ongoing");
 
-        String fixed = mesh.formatted("b", 0).replace("timeout_ms", "attempts: 2, timeout_ms").replace("{endpoints", "{replicas: 2, endpoints");
-        Run wednesday = campaigns.runMesh("wednesday", fixed, "--max-faults=0", "--baseline", monday.path(), "--accepted", acceptance);
+        String fixed = mesh.formatted("b", 0)
+                .replace("timeout_ms", "attempts: 2, timeout_ms")
+                .replace("{endpoints", "{replicas: 2, endpoints");
+        Run wednesday = campaigns.runMesh(
+                "wednesday", fixed, "--max-faults=0", "--baseline", monday.path(), "--accepted", acceptance);
         wednesday.invocation().assertExitCode(ExitCode.OK);
         Run thursday = campaigns.runMesh("thursday", fixed, "--max-faults=0", "--baseline", wednesday.path());
         assertThat(thursday.invocation().assertExitCode(ExitCode.OK).out()).contains("0 unknown, 0 resolved");
@@ -247,10 +252,17 @@ class EarlierFindingsTest {
                 serve_handlers({"client": run_client, "bank": lambda context: "ok"}, "constant")
                 """);
 
-        Run tuesday = campaigns.run("tuesday", "--target-command", "PYTHONPATH=examples/targets python3 -B " + program,
-                "--fault-kinds=crash", "--max-faults=1", "--baseline", monday.path());
+        Run tuesday = campaigns.run(
+                "tuesday",
+                "--target-command",
+                "PYTHONPATH=examples/targets python3 -B " + program,
+                "--fault-kinds=crash",
+                "--max-faults=1",
+                "--baseline",
+                monday.path());
 
-        assertThat(tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out()).contains("1 unknown, 0 resolved");
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out())
+                .contains("1 unknown, 0 resolved");
     }
 
     @Test

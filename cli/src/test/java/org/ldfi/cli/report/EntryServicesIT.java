@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.problem.Problem;
@@ -66,8 +65,10 @@ class EntryServicesIT {
     void rerunResolvesACrashOnlyIfTheInstanceIsStillCalled() {
         Run baseline = runCampaign("{service: shop, path: /required/stock}", "shop", "stock");
 
-        assertThat(rerunBaseline(baseline, "fixed", "/optional/stock")).contains("0 unknown, 1 resolved", "ran again and passed");
-        assertThat(rerunBaseline(baseline, "uncalled", "/item")).contains("0 unknown, 1 resolved", "A search of its seed and request");
+        assertThat(rerunBaseline(baseline, "fixed", "/optional/stock"))
+                .contains("0 unknown, 1 resolved", "ran again and passed");
+        assertThat(rerunBaseline(baseline, "uncalled", "/item"))
+                .contains("0 unknown, 1 resolved", "A search of its seed and request");
     }
 
     @Test

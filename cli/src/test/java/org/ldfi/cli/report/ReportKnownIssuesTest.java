@@ -3,20 +3,15 @@ package org.ldfi.cli.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
-import org.ldfi.cli.ExitCode;
-import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.cluster.TestCluster;
 import org.ldfi.report.store.FindingRecord;
 

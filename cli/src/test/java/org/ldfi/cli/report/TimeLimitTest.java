@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,7 +15,6 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.Report;
 import org.ldfi.report.store.CampaignDirectory;
-import java.util.function.UnaryOperator;
 import picocli.CommandLine;
 
 /** The parts of {@code run} before and after the search keep {@code --max-duration}. */
@@ -34,7 +32,8 @@ class TimeLimitTest {
         try (RandomAccessFile unused = new RandomAccessFile(pipe.toFile(), "rw")) {
             Run run = new Campaigns(root).run("out", pipe, "--max-duration=1s");
 
-            assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err()).contains("before the input files");
+            assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err())
+                    .contains("before the input files");
         }
     }
 
@@ -46,10 +45,14 @@ class TimeLimitTest {
     void noDiagnosisRunsAfterTheDeadline(String target) throws Exception {
         Run run = new Campaigns(root).run("out", target, "--max-faults=2");
         Files.delete(run.path().resolve("diagnoses.json"));
-        ReportOptions options = (ReportOptions) new CommandLine(new ReportCommand()).getMixins().get("reportOptions");
+        ReportOptions options =
+                (ReportOptions) new CommandLine(new ReportCommand()).getMixins().get("reportOptions");
 
-        Report report = options.writeReports(CampaignDirectory.open(run.path()), () -> -60_000, UnaryOperator.identity());
+        Report report =
+                options.writeReports(CampaignDirectory.open(run.path()), () -> -60_000, UnaryOperator.identity());
 
-        assertThat(report.entries()).isNotEmpty().allSatisfy(entry -> assertThat(entry.diagnosis().root()).isNull());
+        assertThat(report.entries())
+                .isNotEmpty()
+                .allSatisfy(entry -> assertThat(entry.diagnosis().root()).isNull());
     }
 }

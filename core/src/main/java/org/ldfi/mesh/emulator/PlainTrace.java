@@ -162,18 +162,22 @@ final class PlainTrace {
                 .map(child -> child.span)
                 .filter(span -> span.kind() instanceof SpanKind.CounterTest test
                         && test.isFinal()
-                        && span.result().equals(Results.TRUE) == span.name().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
+                        && span.result().equals(Results.TRUE)
+                                == span.name().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
                 .mapToInt(Span::stage)
                 .min()
-                .ifPresent(stage -> root.children.removeIf(child ->
-                        child.span.kind() instanceof SpanKind.CounterTest test && test.isFinal() && child.span.stage() > stage));
+                .ifPresent(stage ->
+                        root.children.removeIf(child -> child.span.kind() instanceof SpanKind.CounterTest test
+                                && test.isFinal()
+                                && child.span.stage() > stage));
     }
 
     /** The root names only the first failed check. With noise, no counter is declared, so it names none. */
     private String maskResult(Span span) {
         String result = span.result();
         boolean isCheck = result.startsWith(ExceededMaximum.COUNTER_PREFIX);
-        if (span.parent() != Span.NO_PARENT || !(isCheck || ExceededMaximum.findCounter(result).isPresent())) {
+        if (span.parent() != Span.NO_PARENT
+                || !(isCheck || ExceededMaximum.findCounter(result).isPresent())) {
             return result;
         }
         if (noise != 0) {

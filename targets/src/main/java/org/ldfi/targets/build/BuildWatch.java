@@ -1,19 +1,19 @@
 package org.ldfi.targets.build;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.HashMap;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.BuildChangedException;
 import org.ldfi.targets.external.Descriptors;
@@ -40,6 +40,7 @@ public final class BuildWatch {
     private final Map<Path, FileChecksum> watchedFiles = new TreeMap<>();
     /** The modification times, before the latest generation of starts, of the files that existed before the first start. */
     private final Map<Path, Long> startTimesMs = new HashMap<>();
+
     private final Set<Path> rewrittenFiles = new HashSet<>();
     private int generation;
     private boolean watchesNamedFiles;
@@ -75,12 +76,16 @@ public final class BuildWatch {
      */
     public synchronized boolean confirmStart(int startGeneration) {
         if (startGeneration == generation && !watchesNamedFiles) {
-            List<Path> writtenFiles = startTimesMs.keySet().stream().filter(path -> !isInput(path)).toList();
+            List<Path> writtenFiles = startTimesMs.keySet().stream()
+                    .filter(path -> !isInput(path))
+                    .toList();
             if (rewrittenFiles.addAll(writtenFiles)) {
                 generation++;
                 startTimesMs.replaceAll((path, timeMs) -> path.toFile().lastModified());
                 // The next write must get another modification time.
-                new CompletableFuture<Boolean>().completeOnTimeout(true, CLOCK_TICK_MS, TimeUnit.MILLISECONDS).join();
+                new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, CLOCK_TICK_MS, TimeUnit.MILLISECONDS)
+                        .join();
             } else {
                 watchNamedFiles();
             }
@@ -128,7 +133,8 @@ public final class BuildWatch {
         Stream<Path> configuration = NamedPaths.findPaths(commands).values().stream()
                 .flatMap(CodeFiles::findConfiguration)
                 .filter(this::isInput);
-        Stream.concat(findCode().stream(), configuration).forEach(path -> checksums.put(path.toString(), new FileChecksum(path).getValue()));
+        Stream.concat(findCode().stream(), configuration)
+                .forEach(path -> checksums.put(path.toString(), new FileChecksum(path).getValue()));
         return checksums;
     }
 

@@ -1,6 +1,5 @@
 package org.ldfi.targets.build;
 
-import java.util.stream.Stream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +28,8 @@ final class CodeFiles {
                     + "|class|java|kt|scala|go|rs|rb|php|pl|cs|dll|so|c|cc|cpp|h|exs?|beam|lua|sh|sql|conf|ya?ml|toml|ini|properties|env)");
     private static final Pattern SKIPPED_NAME =
             Pattern.compile("\\.(?!env).*|node_modules|__pycache__|(services|accepted).*\\.ya?ml");
-    private static final Pattern CONFIGURATION_NAME = Pattern.compile(".*\\.(json|csv|conf|ya?ml|toml|ini|properties|env)");
+    private static final Pattern CONFIGURATION_NAME =
+            Pattern.compile(".*\\.(json|csv|conf|ya?ml|toml|ini|properties|env)");
 
     private static final int MAX_DEPTH = 16;
     private static final int MAX_ENTRY_COUNT = 100_000;
@@ -52,15 +53,19 @@ final class CodeFiles {
 
     /** Returns the configuration files beside {@code path}, if that is a program. */
     static Stream<Path> findConfiguration(Path path) {
-        File[] entries = isCode(path.toFile()) && !isSharedDirectory(path.resolveSibling("")) ? path.resolveSibling("").toFile().listFiles() : null;
+        File[] entries = isCode(path.toFile()) && !isSharedDirectory(path.resolveSibling(""))
+                ? path.resolveSibling("").toFile().listFiles()
+                : null;
         return Stream.ofNullable(entries)
                 .flatMap(Arrays::stream)
-                .filter(entry -> CONFIGURATION_NAME.matcher(entry.getName()).matches() && !SKIPPED_NAME.matcher(entry.getName()).matches())
+                .filter(entry -> CONFIGURATION_NAME.matcher(entry.getName()).matches()
+                        && !SKIPPED_NAME.matcher(entry.getName()).matches())
                 .map(File::toPath);
     }
 
     private static boolean isSharedDirectory(Path directory) {
-        return List.of("/", System.getProperty("user.home"), System.getProperty("java.io.tmpdir")).contains(directory.toString());
+        return List.of("/", System.getProperty("user.home"), System.getProperty("java.io.tmpdir"))
+                .contains(directory.toString());
     }
 
     /** A script may load the files of its type below its directory; a jar loads only those beside it or in its manifest. */

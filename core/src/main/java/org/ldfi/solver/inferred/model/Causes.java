@@ -1,6 +1,5 @@
 package org.ldfi.solver.inferred.model;
 
-import org.ldfi.lineage.ClientResult;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.ClientResult;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Cause;
 import org.ldfi.model.ExceededMaximum;
@@ -41,7 +41,8 @@ public final class Causes {
     public static Cause findCause(Execution client) {
         if (!client.value.equals(Results.PASS)) {
             return ExceededMaximum.addCounter(
-                    ClientResult.addResult(new Causes(client).followResult(), client.value + client.checkSuffix), client.getValue());
+                    ClientResult.addResult(new Causes(client).followResult(), client.value + client.checkSuffix),
+                    client.getValue());
         }
         if (client.finalTests.isEmpty()) {
             return new Cause(Outcome.VIOLATION, "", "final check", "returned " + client.getValue());

@@ -1,10 +1,10 @@
 package org.ldfi.solver.inferred.model;
 
-import org.ldfi.lineage.ClientResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.ClientResult;
 import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Results;
@@ -56,7 +56,9 @@ public final class Simulation {
     private void checkAfterFailure(Execution client) {
         FinalCheck check = client.site.getHandler().getFinalCheck();
         while (check instanceof FinalCheck.Branch branch) {
-            check = evaluateTest(client, branch.name(), branch.test(), Long.MAX_VALUE) ? branch.ifTrue() : branch.ifFalse();
+            check = evaluateTest(client, branch.name(), branch.test(), Long.MAX_VALUE)
+                    ? branch.ifTrue()
+                    : branch.ifFalse();
         }
         String verdict = ((FinalCheck.Verdict) check).result();
         client.checkSuffix = verdict.equals(Results.PASS) ? "" : ClientResult.CHECK_SEPARATOR + verdict;
