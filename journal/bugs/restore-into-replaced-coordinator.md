@@ -3,7 +3,17 @@
 - **Found by:** an independent model tester.
 - **Symptom:** `restore` succeeded, and the cluster ignored the backup without a word.
 - **Cause:** The command took the first local name, and the voters from the stale header of that node.
-- **Fix:** It takes the latest voters of all local data directories. `status` lists a non-voter with a backup as `unused-backup`.
-- **Test:** `RestoreGuardsIT.aRestoreSkipsACoordinatorThatDoesNotKnowOfItsReplacement`.
-- **Cost:** None.
-- **Notes:** A machine that holds only the stale disk cannot know while all nodes are stopped. The command therefore says how to check.
+- **Fix:** It takes the latest voters of all local data directories, and those that the backup names if it continues the local log. `status` lists a
+  non-voter with a backup as `unused-backup`.
+- **Test:** `RestoreGuardsIT.aRestoreSkipsACoordinatorThatDoesNotKnowOfItsReplacement` and `aBackupShowsThatTheOnlyLocalCoordinatorWasReplaced`.
+- **Cost:** A backup also holds its epoch and voters.
+
+## Still open
+
+A backup from before the replacement, on a machine that holds only the stale disk (`ClusterKnownIssuesIT`). Nothing is lost, but the command exits with 0.
+
+| option | why not |
+| --- | --- |
+| Refuse | All nodes are stopped, so the command reads the same bytes as on a voter that was stopped first. It would refuse every restore on separate machines with a standby. |
+| Let the voters copy the backup | They would have to wait for the replaced node at every start, although it was replaced because it may be lost. |
+| Compare the disk's age with `--replace-after` | A cluster that needs a restore has usually been down for longer. |

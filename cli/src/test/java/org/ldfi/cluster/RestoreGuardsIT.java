@@ -1,7 +1,5 @@
 package org.ldfi.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -15,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.launch.ClusterReport;
@@ -94,7 +94,9 @@ class RestoreGuardsIT {
             cluster.awaitReport(report -> report.blockers().stream()
                     .anyMatch(problem -> problem.reason().contains("may have acknowledged entries")));
             if (isLossAccepted) {
-                assertThat(cluster.runClusterCommand("recover", "--accept-data-loss").assertExitCode(0).out())
+                assertThat(cluster.runClusterCommand("recover", "--accept-data-loss")
+                                .assertExitCode(0)
+                                .out())
                         .contains("the backup that was restored on " + NAME);
                 assertThat(Submissions.listKeys(cluster)).isNotEmpty().doesNotContainAnyElementsOf(laterKeys);
             } else {
@@ -109,20 +111,35 @@ class RestoreGuardsIT {
     @Test
     void aRestoreSkipsACoordinatorThatDoesNotKnowOfItsReplacement() throws IOException {
         TestCluster cluster = createCluster();
-        ClusterConfig config = cluster.getDirectory().readConfig();
-        Voters first = Voters.ofFirstGeneration(config);
-        for (String name : config.listCoordinatorNames()) {
-            try (LogStore store = new LogStore(cluster.getDirectory().getDataDirectory(name), config)) {
-                Voters voters = name.equals(NAME) ? first : first.replaceVoter(NAME, "standby-0");
-                store.replaceLog(Collections.emptyIterator(), last -> EPOCH, voters.set(), false);
-            }
-        }
+        writeLogsAfterReplacement(cluster);
 
         cluster.runClusterCommand("restore", OLD_BACKUP, "--name", NAME).assertRefused("does not vote");
         assertThat(cluster.runClusterCommand("restore", OLD_BACKUP)
                         .assertExitCode(0)
                         .out())
                 .contains("Start coordinator-1");
+    }
+
+    @Test
+    void aBackupShowsThatTheOnlyLocalCoordinatorWasReplaced() throws IOException {
+        TestCluster cluster = createCluster();
+        List<String> voterNames = writeLogsAfterReplacement(cluster).listNames();
+        Path backup = directory.resolve("backup");
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            voterNames.forEach(nodes::startNode);
+            cluster.awaitLeader();
+            cluster.runClusterCommand("backup", backup).assertExitCode(0);
+        }
+        // These disks are on other machines.
+        for (String name : voterNames) {
+            cluster.wipeDisk(name);
+        }
+
+        cluster.runClusterCommand("restore", backup, "--name", NAME).assertRefused("does not vote");
+
+        // Without any log, the cluster starts with its first voters again.
+        cluster.wipeDisk(NAME);
+        cluster.runClusterCommand("restore", backup, "--name", NAME).assertExitCode(0);
     }
 
     @Test
@@ -178,6 +195,20 @@ class RestoreGuardsIT {
         assertThat(readPermissions(backup)).isEqualTo("rw-------");
         assertThat(readPermissions(dataDirectory.resolve("log"))).isEqualTo("rwx------");
         assertThat(readPermissions(dataDirectory.resolve("archive"))).isEqualTo("rwx------");
+    }
+
+    /** Returns the voters after the replacement of {@link #NAME}, which only its own log does not name. */
+    private static Voters writeLogsAfterReplacement(TestCluster cluster) throws IOException {
+        ClusterConfig config = cluster.getDirectory().readConfig();
+        Voters first = Voters.ofFirstGeneration(config);
+        Voters second = first.replaceVoter(NAME, "standby-0");
+        for (String name : config.listCoordinatorNames()) {
+            try (LogStore store = new LogStore(cluster.getDirectory().getDataDirectory(name), config)) {
+                store.replaceLog(
+                        Collections.emptyIterator(), last -> EPOCH, (name.equals(NAME) ? first : second).set(), false);
+            }
+        }
+        return second;
     }
 
     private static String readPermissions(Path path) throws IOException {

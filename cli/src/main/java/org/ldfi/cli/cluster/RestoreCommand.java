@@ -1,9 +1,9 @@
 package org.ldfi.cli.cluster;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.config.ClusterConfig;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.StateHeader;
 import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.LogPosition;
+import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.store.DamagedLogException;
 import org.ldfi.cluster.store.LogPositions;
 import org.ldfi.files.SyncedFiles;
@@ -35,12 +36,16 @@ record BackupFile(Path path) {
     private static final String HEADER = "ldfi backup, format 2\n";
     private static final String FORMAT_ONE_HEADER = "ldfi backup, format 1\n";
 
-    void writeParts(Iterator<LogPart> parts) throws IOException {
+    void writeParts(Iterator<LogPart> parts, NodeState leader) throws IOException {
         SyncedFiles.createPrivateFile(path, output -> {
             CheckedOutputStream checked = new CheckedOutputStream(output, new CRC32C());
             checked.write(HEADER.getBytes(StandardCharsets.US_ASCII));
             while (parts.hasNext()) {
-                parts.next().writeDelimitedTo(checked);
+                LogPart.Builder part = parts.next().toBuilder();
+                if (part.hasSnapshotPosition()) {
+                    part.setEpoch(leader.getEpoch()).setVoters(leader.getVoters());
+                }
+                part.build().writeDelimitedTo(checked);
             }
             output.write(encodeChecksum(checked.getChecksum().getValue()));
         });

@@ -1,8 +1,5 @@
 package org.ldfi.cluster.launch;
 
-import org.ldfi.cluster.store.LogPositions;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -12,7 +9,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.ldfi.campaign.UnavailableException;
@@ -30,6 +31,7 @@ import org.ldfi.cluster.proto.StoreHeader;
 import org.ldfi.cluster.raft.LogDownload;
 import org.ldfi.cluster.store.DamagedLogException;
 import org.ldfi.cluster.store.Epochs;
+import org.ldfi.cluster.store.LogPositions;
 import org.ldfi.cluster.store.LogStore;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.SearchVersion;
@@ -56,7 +58,7 @@ public final class Backups {
                         .orElseThrow(() -> new UnavailableException("no coordinator leads"));
                 try (LogDownload parts =
                         LogDownload.ofBackup(channels.getChannel(leader.getName()), leader.getIncarnation())) {
-                    new BackupFile(file).writeParts(parts);
+                    new BackupFile(file).writeParts(parts, leader);
                     return;
                 }
             } catch (FileAlreadyExistsException e) {
@@ -84,19 +86,43 @@ public final class Backups {
                 LogStore store = new LogStore(dataDirectory, config)) {
             LogStore.Content previous = inspectLog(store);
             Voters voters = readLocalVoters(directory).selectLater(previous.voters());
-            if (!voters.contains(name)) {
-                throw new InputException(name + " does not vote; restore the backup with --name on one of "
-                        + String.join(", ", voters.listNames()));
-            }
+            checkVoter(voters, name);
             Map<String, LogStore.Content> logsByName = inspectOtherLogs(directory, dataDirectory);
-            List<LogStore.Content> replacedLogs = Stream.concat(Stream.of(previous), logsByName.values().stream()).toList();
-            store.replaceLog(parts.iterator(), last -> createEpoch(replacedLogs, last, file), voters.set(), true);
+            List<LogStore.Content> replacedLogs = Stream.concat(Stream.of(previous), logsByName.values().stream())
+                    .toList();
+            AtomicReference<LogPart> firstPart = new AtomicReference<>();
+            store.replaceLog(
+                    parts.peek(part -> firstPart.compareAndSet(null, part)).iterator(),
+                    last -> {
+                        // The checksum of the file is verified by now.
+                        Epoch epoch = createEpoch(replacedLogs, last, file);
+                        LogPart origin = Objects.requireNonNull(firstPart.get());
+                        if (isSameOrLater(origin.getEpoch(), previous.epoch())) {
+                            checkVoter(voters.selectLater(origin.getVoters()), name);
+                        }
+                        return epoch;
+                    },
+                    voters.set(),
+                    true);
             return voters.listNames().stream()
                     .filter(voter -> !voter.equals(name) && !logsByName.containsKey(voter))
                     .toList();
         } catch (DamagedLogException | UncheckedIOException | InvalidProtocolBufferException e) {
             throw new InputException(file + ": the backup is damaged: " + e.getMessage(), e);
         }
+    }
+
+    private static void checkVoter(Voters voters, String name) {
+        if (!voters.contains(name)) {
+            throw new InputException(name + " does not vote; restore the backup with --name on one of "
+                    + String.join(", ", voters.listNames()));
+        }
+    }
+
+    /** Compares only the random ids, because {@code backupEpoch} may belong to another cluster. */
+    private static boolean isSameOrLater(Epoch backupEpoch, Epoch localEpoch) {
+        return backupEpoch.getId() == localEpoch.getId()
+                || backupEpoch.getAncestorIdsList().contains(localEpoch.getId());
     }
 
     /** Returns the latest voters that a data directory of this machine names. A replaced node's own may be stale. */
@@ -119,7 +145,8 @@ public final class Backups {
         Map<String, LogStore.Content> logsByName = new LinkedHashMap<>();
         for (String name : config.listCoordinatorNames()) {
             Path dataDirectory = new DataDirectoryRecord(directory, name).findDataDirectory();
-            if (LogStore.findHeader(dataDirectory, config).isPresent() && !Files.isSameFile(dataDirectory, excludedDirectory)) {
+            if (LogStore.findHeader(dataDirectory, config).isPresent()
+                    && !Files.isSameFile(dataDirectory, excludedDirectory)) {
                 try (LogStore store = new LogStore(dataDirectory, config)) {
                     logsByName.put(name, inspectLog(store));
                 }
@@ -159,7 +186,8 @@ public final class Backups {
         if (last.getTerm() <= 0 || last.getIndex() < 0) {
             throw new InputException(file + ": the backup is damaged: it holds no snapshot");
         }
-        return Epochs.createSuccessor(replacedLogs.stream().map(LogStore.Content::epoch).toList())
+        return Epochs.createSuccessor(
+                        replacedLogs.stream().map(LogStore.Content::epoch).toList())
                 .setReplacedEntry(replacedLogs.stream()
                         .map(log -> log.epoch().getPending() ? log.epoch().getReplacedEntry() : log.lastEntry())
                         .reduce(LogPositions.EMPTY, LogPositions::selectLater))

@@ -132,7 +132,7 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
     public RecoverRequest createRequest() {
         return RecoverRequest.newBuilder()
                 .setEpoch(Epochs.createSuccessor(
-                                members.stream().map(NodeState::getEpoch).toList()))
+                        members.stream().map(NodeState::getEpoch).toList()))
                 .setSource(source.getName())
                 .addAllMembers(members)
                 .build();

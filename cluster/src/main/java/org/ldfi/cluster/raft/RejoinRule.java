@@ -208,13 +208,15 @@ public final class RejoinRule {
                     "stop the coordinators with the unwanted backup, and delete their data directories");
         }
         String advancedNames = answers.stream()
-                .filter(node -> pendingRestores.stream().noneMatch(restored -> Histories.isLogReplacedBy(node, restored.getEpoch())))
+                .filter(node -> pendingRestores.stream()
+                        .noneMatch(restored -> Histories.isLogReplacedBy(node, restored.getEpoch())))
                 .map(NodeState::getName)
                 .sorted()
                 .collect(Collectors.joining(", "));
         if (!advancedNames.isEmpty()) {
             return waitFor(
-                    advancedNames + " may have acknowledged entries after the backup was restored on " + source.getName(),
+                    advancedNames + " may have acknowledged entries after the backup was restored on "
+                            + source.getName(),
                     "to apply the backup, run 'ldfi cluster recover'; to keep the cluster's log, stop "
                             + source.getName() + " and delete its data directory");
         }

@@ -1,6 +1,5 @@
 package org.ldfi.cluster.raft;
 
-import org.ldfi.cluster.proto.LogPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cluster.proto.Epoch;
+import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.proto.RecoverRequest;
@@ -259,7 +259,10 @@ class RejoinRuleTest {
     private static NodeState createRestoredOver(LogPosition replacedEntry) {
         return moveToEpoch(
                 createRestarted(0, 2, 10),
-                Epochs.createSuccessor(List.of(EPOCH)).setPending(true).setReplacedEntry(replacedEntry).build());
+                Epochs.createSuccessor(List.of(EPOCH))
+                        .setPending(true)
+                        .setReplacedEntry(replacedEntry)
+                        .build());
     }
 
     private static NodeState moveToEpoch(NodeState node, Epoch epoch) {
