@@ -83,6 +83,16 @@ class LocalNodesIT {
     }
 
     @Test
+    void theDefaultMinWorkersDoesNotCountARetiredWorker() {
+        cluster.startAll();
+        cluster.runClusterCommand("retire", "worker-1").assertExitCode(ExitCode.OK);
+
+        cluster.startAll("--workers", 3);
+
+        assertThat(cluster.getReport().minWorkers()).isEqualTo(2);
+    }
+
+    @Test
     void thePidFileOfAnEarlierProcessDoesNotDegradeTheCluster() throws IOException {
         Files.writeString(
                 Files.createDirectories(cluster.getDirectory().getRunDirectory())

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.proto.MembershipRequest;
+import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.ClusterConfig;
@@ -54,13 +55,7 @@ final class LaunchOptions {
         err.println(
                 "Started " + launcher.startMissingNodes() + " nodes; their logs are in " + directory.getLogDirectory());
         try (RemoteCluster cluster = RemoteCluster.connect(directory, Role.COORDINATOR)) {
-            if (MarkerFile.MIN_WORKERS_PENDING.exists(directory)) {
-                new CampaignClient(cluster.getClient(), timeout)
-                        .changeMembership(MembershipRequest.newBuilder()
-                                .setSetMinWorkers(config.minWorkers())
-                                .build());
-                MarkerFile.MIN_WORKERS_PENDING.delete(directory);
-            }
+            logPendingMinWorkers(directory, config, new CampaignClient(cluster.getClient(), timeout));
             ClusterReport report = launcher.awaitReady(cluster.getChannels(), timeout);
             ReportText.printSummary(report, out);
             if (!launcher.isReady(report)) {
@@ -69,5 +64,22 @@ final class LaunchOptions {
             }
             return ExitCode.OK;
         }
+    }
+
+    private static void logPendingMinWorkers(ClusterDirectory directory, ClusterConfig config, CampaignClient client)
+            throws IOException {
+        boolean isExplicit = MarkerFile.MIN_WORKERS_PENDING.exists(directory);
+        if (!isExplicit && !MarkerFile.DEFAULT_MIN_WORKERS_PENDING.exists(directory)) {
+            return;
+        }
+        List<String> activeNames = new ArrayList<>(config.listWorkerNames());
+        client.getClusterStatus().getWorkersList().stream()
+                .filter(worker -> worker.getState() == WorkerState.WORKER_STATE_RETIRED)
+                .forEach(worker -> activeNames.remove(worker.getWorkerId()));
+        int minWorkers = isExplicit ? config.minWorkers() : SizeOptions.computeDefaultMinWorkers(activeNames.size());
+        client.changeMembership(
+                MembershipRequest.newBuilder().setSetMinWorkers(minWorkers).build());
+        MarkerFile.DEFAULT_MIN_WORKERS_PENDING.delete(directory);
+        MarkerFile.MIN_WORKERS_PENDING.delete(directory);
     }
 }

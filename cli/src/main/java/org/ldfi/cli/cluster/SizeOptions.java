@@ -105,7 +105,7 @@ final class SizeOptions {
     }
 
     /** Returns 90% of {@code workers}, rounded up, so that a few dead workers do not block every verdict. */
-    private static int computeDefaultMinWorkers(int workers) {
+    static int computeDefaultMinWorkers(int workers) {
         return Math.max(1, workers - workers / 10);
     }
 

@@ -45,8 +45,11 @@ final class UpCommand extends DirectoryCommand {
         ClusterConfig previous = directory.readConfig();
         ClusterConfig config = size.updateConfig(previous);
         LaunchOptions.fitMachine(config);
-        if (size.hasMinWorkers() || config.minWorkers() != previous.minWorkers()) {
+        if (size.hasMinWorkers()) {
             MarkerFile.MIN_WORKERS_PENDING.create(directory);
+        } else if (config.workerCount() != previous.workerCount()) {
+            MarkerFile.DEFAULT_MIN_WORKERS_PENDING.create(directory);
+            MarkerFile.MIN_WORKERS_PENDING.delete(directory);
         }
         if (!config.equals(previous)) {
             directory.writeConfig(config);

@@ -10,7 +10,9 @@ public enum MarkerFile {
     /** A coordinator of this directory has had a log, so empty disks do not mean that the cluster is new. */
     LOG_CREATED("log-created"),
     /** The {@code min_workers} of {@code cluster.json} has changed, and may not be in the log yet. */
-    MIN_WORKERS_PENDING("min-workers-pending");
+    MIN_WORKERS_PENDING("min-workers-pending"),
+    /** The same for a default value, which must not count the workers that the log names as retired. */
+    DEFAULT_MIN_WORKERS_PENDING("default-min-workers-pending");
 
     private final String fileName;
 
