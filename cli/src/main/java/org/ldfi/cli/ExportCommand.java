@@ -1,5 +1,6 @@
 package org.ldfi.cli;
 
+import java.time.Duration;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -13,6 +14,9 @@ import picocli.CommandLine.Parameters;
         name = "export",
         description = "Write the output directory of a campaign that has ended, and exit as run would.")
 final class ExportCommand extends Subcommand {
+    /** The search that restores a reconstructed result never ends on a degraded cluster. */
+    private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(2);
+
     @Parameters(paramLabel = "CAMPAIGN_ID", description = "The id that submit printed.")
     private long campaignId;
 
@@ -26,7 +30,7 @@ final class ExportCommand extends Subcommand {
     public Integer call() {
         try (ClusterConnection cluster = clusterOption.openConnection()) {
             CampaignClient client = cluster.getClient();
-            CampaignStatus status = client.getExportableStatus(campaignId);
+            CampaignStatus status = client.getExportableStatus(campaignId, SEARCH_TIMEOUT);
             if (!CampaignClient.hasEnded(status)) {
                 throw new IncompleteException("campaign " + campaignId + " is still running; wait for it or cancel it");
             }

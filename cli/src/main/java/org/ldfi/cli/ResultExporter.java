@@ -82,6 +82,7 @@ final class ResultExporter {
         }
         CampaignResult stored = directory.readResult();
         return stored.stopReason() == getStopReason(status.getSummary())
+                && stored.experimentCount() >= status.getSummary().getExperimentCount()
                 && stored.findings().size() >= status.getFindingsCount();
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +78,32 @@ class StoredCoordinatorIT {
                 runOnCluster("wait", 5).assertExitCode(ExitCode.FINDINGS);
             }
             assertThat(exportFailingSets(5)).isEqualTo(readExpectedSets(1));
+        }
+    }
+
+    @Test
+    void aReconstructedEndReplacesOnlyTheResultOfAnEarlierEnd() throws IOException {
+        TestCluster cluster = new TestCluster(directory.resolve("cluster"));
+        Path output = directory.resolve("out");
+        try (FileSystem fixture = FileSystems.newFileSystem(
+                        Path.of("cli/src/test/resources/org/ldfi/cluster/coordinator-v3.zip"));
+                InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            installFixture(cluster, fixture, "killed");
+            nodes.startNode("coordinator-0");
+            cluster.awaitLeader();
+            runOnCluster("export", 4, "--output", output).assertExitCode(ExitCode.FINDINGS);
+            Path resultFile = output.resolve("result.json");
+            ObjectNode result = parseObject(Files.readString(resultFile)).without("checksum");
+
+            Files.writeString(resultFile, result.toString());
+            runOnCluster("export", 4, "--output", output).assertExitCode(ExitCode.FINDINGS);
+            assertThat(resultFile).hasContent(result.toString());
+
+            // A smaller --max-experiments ended the campaign before, with the same findings.
+            Files.writeString(resultFile, result.put("experiment_count", 29).toString());
+            runOnCluster("export", 4, "--output", output).assertExitCode(ExitCode.FINDINGS);
+            assertThat(CampaignDirectory.open(output).readResult().experimentCount())
+                    .isEqualTo(30);
         }
     }
 

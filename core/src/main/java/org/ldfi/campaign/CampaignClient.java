@@ -125,8 +125,10 @@ public final class CampaignClient {
     /**
      * Returns the status that an export of the campaign bears out. A reconstructed result lacks most failing sets, so it
      * is not complete for any size: a mesh with a verdict is searched again, and any other verdict is refused.
+     *
+     * @param searchTimeout how long to wait for that search, before the status of the running campaign is returned
      */
-    public CampaignStatus getExportableStatus(long campaignId) {
+    public CampaignStatus getExportableStatus(long campaignId, Duration searchTimeout) {
         CampaignStatus status = checkScope(getStatus(campaignId));
         if (!status.getIsReconstructed()) {
             return status;
@@ -146,7 +148,11 @@ public final class CampaignClient {
                 .clearMaxExperiments()
                 .clearMaxDurationMs()
                 .build());
-        return awaitEnd(campaignId, DEFAULT_TIMEOUT, progress -> {});
+        CompletableFuture<Boolean> deadline = startTimer(searchTimeout.toMillis());
+        do {
+            status = checkScope(getStatus(campaignId, searchTimeout));
+        } while (!hasEnded(status) && !deadline.isDone());
+        return status;
     }
 
     public static boolean hasEnded(CampaignStatus status) {
