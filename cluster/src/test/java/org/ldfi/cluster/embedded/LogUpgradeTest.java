@@ -32,6 +32,7 @@ import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.CountedExperiment;
@@ -51,6 +52,7 @@ class LogUpgradeTest {
     Path directory;
 
     private final AtomicInteger runCount = new AtomicInteger();
+    private boolean isRealTime;
 
     private record Ending(CampaignStatus status, List<Experiment> experiments, List<String> failingSets) {
         CampaignSummary getSummary() {
@@ -141,15 +143,7 @@ class LogUpgradeTest {
         CampaignDefinition.Builder definition = createDefinition(SearchOptions.Mode.WHOLE_RUN);
         definition.getTargetBuilder().setIsSelfContained(hasNotes).setSpecification("{\"type\": \"http-services\"}");
         Ending before = runCampaign("old", definition);
-        writeOtherVersion("new", readEntries("old"), report -> {
-            report.clearControl();
-            JudgementMessage.Builder judgement =
-                    report.getResultBuilder().getRanBuilder().getJudgementBuilder();
-            judgement.setOutcome(OutcomeCode.OUTCOME_PASS).clearCause().clearTargetVersion();
-            if (hasNotes) {
-                judgement.setNotes(RunNotesMessage.getDefaultInstance());
-            }
-        });
+        writeOtherVersion("new", readEntries("old"), report -> convertToPass(report, hasNotes));
 
         Ending after = runCampaign("new", definition);
 
@@ -159,6 +153,28 @@ class LogUpgradeTest {
                 .singleElement()
                 .asString()
                 .contains("ran " + before.experiments().size() + " experiments; they are no longer counted");
+    }
+
+    /** The log of release 0.1.0 has neither a specification nor notes for them, as for a registered mesh. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void passesOnRegisteredServicesWithoutNotesHideNoFailure(int maxFaults) throws IOException {
+        CampaignDefinition.Builder definition = createDefinition(SearchOptions.Mode.WHOLE_RUN);
+        definition.getSearchOptionsBuilder().setMaxFaults(maxFaults);
+        definition.getTargetBuilder().clearIsSelfContained();
+        isRealTime = true;
+        Ending before = runCampaign("old", definition);
+        writeOtherVersion("new", readEntries("old"), report -> convertToPass(report, false));
+
+        Ending after = runCampaign("new", definition);
+
+        assertThat(after.getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+        assertThat(after.failingSets()).isNotEmpty().isEqualTo(before.failingSets());
+        assertThat(after.experiments()).doesNotHaveDuplicates();
+        assertThat(after.status().getNoticesList())
+                .singleElement()
+                .asString()
+                .contains("ran the first " + before.experiments().size() + " experiments");
     }
 
     /** The target may be a mesh, or the services of release 0.1.0, whose proxy injected faults differently. */
@@ -187,6 +203,19 @@ class LogUpgradeTest {
                         .status()
                         .getNoticesList())
                 .isEmpty();
+    }
+
+    private static void convertToPass(TaskReport.Builder report, boolean hasNotes) {
+        JudgementMessage.Builder judgement =
+                report.clearControl().getResultBuilder().getRanBuilder().getJudgementBuilder();
+        judgement
+                .setOutcome(OutcomeCode.OUTCOME_PASS)
+                .clearCause()
+                .clearTargetVersion()
+                .clearNotes();
+        if (hasNotes) {
+            judgement.setNotes(RunNotesMessage.getDefaultInstance());
+        }
     }
 
     private Ending upgradeEditedLog(Consumer<TaskReport.Builder> editRun) throws IOException {
@@ -226,7 +255,18 @@ class LogUpgradeTest {
             @Override
             public Evidence run(Experiment experiment) throws TargetException {
                 runCount.incrementAndGet();
-                return emulator.run(experiment);
+                Evidence evidence = emulator.run(experiment);
+                return isRealTime
+                        ? new Evidence(
+                                evidence.passed(),
+                                evidence.reason(),
+                                null,
+                                evidence.structured(),
+                                evidence.attributesTraced(),
+                                evidence.spans(),
+                                null,
+                                RunNotes.NONE)
+                        : evidence;
             }
         };
     }
