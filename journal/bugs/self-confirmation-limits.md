@@ -7,4 +7,6 @@ fixed: see `one-machine-confirms-own-exit`, `one-worker-confirms-own-exit`, `war
 - A breakage that the control run misses gives no finding while another member can run the target, because that member's run disagrees
   (`ConfirmationTest.aFailureThatOnlyOneWorkerShowsIsNeverAFinding`).
 - If no other member can run the target, no second copy exists to compare with. Refusing the finding would hide every defect on a cluster of one worker.
-- Machines with one host name count as one, so the failure is confirmed on another worker, possibly of the same machine.
+  Waiting for a second member would let one stale machine of two block every verdict. The coordinators get the same kinds of report for a broken worker
+  (`CampaignKnownIssuesTest`) as for a real defect (`ConfirmationTest.aWorkerConfirmsItsOwnFailuresIfNoOtherCanRunTheTarget`), so no rule passes both.
+- Machines with one host name are told apart on Linux; see `machines-share-a-host-name`.

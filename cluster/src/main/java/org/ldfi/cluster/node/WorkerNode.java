@@ -12,6 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.MachineIds;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.worker.WorkerOptions;
 import org.ldfi.cluster.client.RemoteCluster;
@@ -42,13 +43,14 @@ public record WorkerNode(
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
     private static final long CHECK_INTERVAL_MS = 250;
     private static final long RESTART_DELAY_MS = 1_000;
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
     /** Works until {@code stop} is counted down or the operator retires this worker. */
     public void run(CountDownLatch stop) throws IOException, InterruptedException {
         Files.createDirectories(dataDirectory);
         WorkerOptions options = new WorkerOptions(
                 name,
-                findHostName(),
+                findMachineId(),
                 slotCount,
                 Map.of(
                         PID_LABEL,
@@ -118,12 +120,18 @@ public record WorkerNode(
         }
     }
 
+    static String findMachineId() throws IOException {
+        return MachineIds.formatId(
+                findHostName(),
+                Files.isReadable(BOOT_ID_FILE) ? Files.readString(BOOT_ID_FILE).strip() : "");
+    }
+
     private static String findHostName() {
         try {
             return InetAddress.getLocalHost().getHostName();
         } catch (UnknownHostException exception) {
             LOGGER.warn(
-                    "this machine's name does not resolve, so it cannot be told from other such machines: {}",
+                    "this machine's name does not resolve, so only a Linux boot id tells it from other such machines: {}",
                     exception.getMessage());
             return "";
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.MachineIds;
 import org.ldfi.campaign.proto.FailureWitnessRecord;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.model.Experiment;
@@ -27,6 +28,8 @@ public final class FailureWitnesses {
     private enum Separation {
         SAME_WORKER,
         SAME_MACHINE,
+        /** Another machine with the same host name, or the same machine after a reboot. */
+        SAME_HOST_NAME,
         OTHER_MACHINE
     }
 
@@ -99,6 +102,11 @@ public final class FailureWitnesses {
         if (first.getWorkerId().equals(second.getWorkerId())) {
             return Separation.SAME_WORKER;
         }
-        return first.getMachine().equals(second.getMachine()) ? Separation.SAME_MACHINE : Separation.OTHER_MACHINE;
+        if (first.getMachine().equals(second.getMachine())) {
+            return Separation.SAME_MACHINE;
+        }
+        return MachineIds.getHostName(first.getMachine()).equals(MachineIds.getHostName(second.getMachine()))
+                ? Separation.SAME_HOST_NAME
+                : Separation.OTHER_MACHINE;
     }
 }

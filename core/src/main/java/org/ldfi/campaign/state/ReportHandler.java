@@ -53,7 +53,7 @@ final class ReportHandler {
                 endWithMixedVersions(mixedBuilds, step);
                 return Disposition.DISPOSITION_WRONG_VERSION;
             }
-            Disposition refusal = targetChecks.checkReport(report, workerId, membership);
+            Disposition refusal = targetChecks.checkReport(report, worker, membership);
             if (refusal == Disposition.DISPOSITION_WRONG_VERSION && !targetChecks.isVersionChosen()) {
                 endWithMixedVersions(targetChecks.describeMixedVersions(workerId), step);
             }

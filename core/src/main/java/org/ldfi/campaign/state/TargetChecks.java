@@ -36,6 +36,8 @@ public final class TargetChecks {
     private final CampaignSummary.Builder summary;
     private final Map<String, WorkerCheck> checksByWorkerId = new LinkedHashMap<>();
 
+    private record ReportId(WorkerIdentity worker, long sequence) {}
+
     TargetChecks(TargetCheckRecord initialRecord, CampaignSummary.Builder summary) {
         this.record = initialRecord.toBuilder().clearWorkers();
         this.summary = summary;
@@ -130,29 +132,29 @@ public final class TargetChecks {
                 ? report.getControl()
                 : report.getResult().getRan().getJudgement();
         return report.getResult().hasRan()
+                && isVersionPinned()
                 && ((isPass(judgement) && !judgement.getTargetVersion().equals(summary.getTargetVersion()))
                         || findMixedBuilds(report, workerId) != null);
     }
 
     /** Records what {@code report} shows about its worker, and returns why it is refused, or null if it is accepted. */
     @Nullable
-    Disposition checkReport(TaskReport report, String workerId, Membership membership) {
+    Disposition checkReport(TaskReport report, WorkerIdentity worker, Membership membership) {
+        String workerId = worker.getWorkerId();
+        ReportId reportId = new ReportId(worker, report.getSequence());
         FailureKind kind = report.getFailure().getKind();
-        if (kind == FailureKind.FAILURE_KIND_LIMIT_EXCEEDED && isLeftOut(workerId, membership)) {
-            return Disposition.DISPOSITION_CONTROL_FAILED;
-        }
         boolean hasControlFailed =
                 report.getTaskId() == CONTROL_TASK_ID && report.hasFailure() && kind != FailureKind.FAILURE_KIND_WORKER;
         if (kind == FailureKind.FAILURE_KIND_INFRASTRUCTURE || hasControlFailed) {
-            recordProblem(workerId, false, report.getFailure().getMessage());
+            recordProblem(reportId, false, report.getFailure().getMessage());
             return null;
         }
         JudgementMessage own = report.getResult().getRan().getJudgement();
         // A probe comes with a control run, because its pass only means that it was answered.
         boolean hasOwnPass = report.getResult().hasRan() && isPass(own) && !report.hasControl();
-        if (!acceptVersion(own, hasOwnPass, workerId)
+        if (!acceptVersion(own, hasOwnPass, reportId)
                 || (report.hasControl()
-                        && !acceptVersion(report.getControl(), isPass(report.getControl()), workerId))) {
+                        && !acceptVersion(report.getControl(), isPass(report.getControl()), reportId))) {
             return Disposition.DISPOSITION_WRONG_VERSION;
         }
         if (hasOwnPass && !record.hasPassingExperiment()) {
@@ -162,14 +164,20 @@ public final class TargetChecks {
             record.setHasPassed(true).putAllBuildChecksums(report.getBuildChecksumsMap());
             summary.putAllBuildChecksums(report.getBuildChecksumsMap());
             checksByWorkerId.put(
-                    workerId, WorkerCheck.newBuilder().setWorkerId(workerId).build());
+                    workerId,
+                    getCheck(workerId).toBuilder()
+                            .setWorkerId(workerId)
+                            .clearProblem()
+                            .clearProblemCount()
+                            .clearHasAnswered()
+                            .build());
             return null;
         }
         if (!report.hasControl()) {
             return null;
         }
         recordProblem(
-                workerId, true, "its control run failed: " + report.getControl().getReason());
+                reportId, true, "its control run failed: " + report.getControl().getReason());
         boolean failsEverywhere = !record.getHasPassed()
                 && membership.getMemberCount() >= membership.getMinWorkers()
                 && membership
@@ -219,17 +227,17 @@ public final class TargetChecks {
     }
 
     /** A pass without a version pins the absence of one. A failure may have lost its version with its report. */
-    private boolean acceptVersion(JudgementMessage judgement, boolean hasPassed, String workerId) {
+    private boolean acceptVersion(JudgementMessage judgement, boolean hasPassed, ReportId reportId) {
         String version = judgement.getTargetVersion();
         if (version.isEmpty() && !hasPassed) {
             return true;
         }
-        if (summary.getTargetVersion().isEmpty() && !record.getHasPassed()) {
+        if (!isVersionPinned()) {
             summary.setTargetVersion(version);
-            record.setPinningWorkerId(workerId);
+            record.setPinningWorkerId(reportId.worker().getWorkerId());
         } else if (!version.equals(summary.getTargetVersion())) {
             recordProblem(
-                    workerId,
+                    reportId,
                     false,
                     "the target reports " + describeVersion(version) + ", but the campaign has "
                             + describeVersion(summary.getTargetVersion()));
@@ -238,29 +246,29 @@ public final class TargetChecks {
         return true;
     }
 
-    /** Returns whether the worker's last run showed a problem, and that of some member did not. */
-    private boolean isLeftOut(String workerId, Membership membership) {
-        return !getProblem(workerId).isEmpty()
-                && membership
-                        .streamMembers()
-                        .map(WorkerIdentity::getWorkerId)
-                        .anyMatch(id -> isChecked(id) && getProblem(id).isEmpty());
+    private boolean isVersionPinned() {
+        return !summary.getTargetVersion().isEmpty() || record.getHasPassed();
     }
 
     private WorkerCheck getCheck(String workerId) {
         return checksByWorkerId.getOrDefault(workerId, WorkerCheck.getDefaultInstance());
     }
 
-    private void recordProblem(String workerId, boolean hasAnswered, String problem) {
-        int problemCount = getCheck(workerId).getProblemCount() + 1;
-        checksByWorkerId.put(
-                workerId,
-                WorkerCheck.newBuilder()
-                        .setWorkerId(workerId)
-                        .setProblem(problem)
-                        .setProblemCount(problemCount)
-                        .setHasAnswered(hasAnswered)
-                        .build());
+    /** A worker repeats a report until it is acknowledged, so only a later sequence counts. Formats 1 and 3 have none. */
+    private void recordProblem(ReportId reportId, boolean hasAnswered, String problem) {
+        WorkerIdentity worker = reportId.worker();
+        WorkerCheck.Builder check = getCheck(worker.getWorkerId()).toBuilder()
+                .setWorkerId(worker.getWorkerId())
+                .setProblem(problem)
+                .setHasAnswered(hasAnswered);
+        if (reportId.sequence() == 0
+                || reportId.sequence() > check.getProblemSequence()
+                || worker.getIncarnation() != check.getProblemIncarnation()) {
+            check.setProblemCount(check.getProblemCount() + 1)
+                    .setProblemIncarnation(worker.getIncarnation())
+                    .setProblemSequence(reportId.sequence());
+        }
+        checksByWorkerId.put(worker.getWorkerId(), check.build());
     }
 
     private static String describeVersion(String version) {

@@ -72,59 +72,12 @@ final class ExperimentRunner {
     /** Returns the report of {@code task}. {@code control} is null if the target is self-contained. */
     TaskReport.Builder runExperiment(
             SearchWorker search, Task.Run task, boolean needsFreshTarget, @Nullable Experiment control) {
-        long startMs = clock.getTimeMs();
-        long startStallMs = stalls.getTotalMs();
         try {
-            targets.loadFactory();
-            if (targets.discoveries.listPendingDiscoveries().stream().anyMatch(Discovery::getNeedsOneMachine)) {
-                return Reports.ofFailure(
-                        FailureKind.FAILURE_KIND_WORKER, "another machine may be running the target", false);
-            }
-            Run run;
             try {
-                run = callTarget(search, task.experiment(), needsFreshTarget, control);
+                return runAndReport(search, task, needsFreshTarget, control);
             } catch (LimitExceededException exception) {
-                return toReport(task, search.discardOversizeRun(task, exception, clock.getTimeMs() - startMs));
+                return reportLimit(search, exception, control);
             }
-            long elapsedMs = clock.getTimeMs() - startMs;
-            long stallMs = stalls.getTotalMs() - startStallMs;
-            TaskResult.Ran result = run.answer() == null
-                    ? null
-                    : search.reduceAnswer(
-                            task,
-                            run.answer(),
-                            Math.max(
-                                    elapsedMs,
-                                    ExperimentPrice.computePriceMs(definition.getExperimentDelayMs(), run.answer())));
-            TaskReport.Builder report = result == null
-                    ? Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget())
-                    : toReport(task, result);
-            report.putAllBuildChecksums(run.buildChecksums());
-            Judgement judgement = result == null ? null : result.judgement();
-            // A probe passes whatever the target did in it, so it shows nothing about this machine.
-            if (control == null || (!task.experiment().isProbe() && recordIfPassed(judgement))) {
-                return report;
-            }
-            if (stallMs >= Math.max(MIN_HARMFUL_STALL_MS, elapsedMs / HARMLESS_STALL_RATIO)) {
-                return Reports.ofFailure(
-                        FailureKind.FAILURE_KIND_WORKER,
-                        "the worker stalled for " + stallMs + " ms during the experiment",
-                        false);
-            }
-            if (judgement == null && !run.isFreshTarget()) {
-                // This failure only asks for a repetition in a fresh target.
-                return report;
-            }
-            Judgement controlJudgement =
-                    result != null && task.experiment().isProbe() ? findProbeControl(task, result, run, control) : null;
-            if (controlJudgement == null) {
-                lastPass = null;
-                controlJudgement = judgeControl(
-                        control, task.experiment().equals(control) ? run : runControl(search, control, result != null));
-            }
-            return report.setControl(SolverCodec.encodeJudgement(controlJudgement));
-        } catch (LimitExceededException exception) {
-            throw exception;
         } catch (TargetException | InputException exception) {
             lastPass = null;
             if (!isAbandoned) {
@@ -135,6 +88,80 @@ final class ExperimentRunner {
             report.getFailureBuilder().setIsBuildChanged(exception instanceof BuildChangedException);
             return report;
         }
+    }
+
+    /** The control run shows whether the target that exceeded the limit is the expected build, and works. */
+    private TaskReport.Builder reportLimit(
+            SearchWorker search, LimitExceededException exception, @Nullable Experiment control)
+            throws TargetException {
+        TaskReport.Builder report =
+                Reports.ofFailure(FailureKind.FAILURE_KIND_LIMIT_EXCEEDED, exception.getMessage(), false);
+        if (control == null) {
+            return report;
+        }
+        lastPass = null;
+        Judgement judgement;
+        try {
+            judgement = judgeControl(control, runControl(search, control, false));
+        } catch (LimitExceededException controlException) {
+            judgement = EvidenceChecker.judgeTargetFailure(String.valueOf(controlException.getMessage()));
+        }
+        return report.setControl(SolverCodec.encodeJudgement(judgement));
+    }
+
+    private TaskReport.Builder runAndReport(
+            SearchWorker search, Task.Run task, boolean needsFreshTarget, @Nullable Experiment control)
+            throws TargetException {
+        long startMs = clock.getTimeMs();
+        long startStallMs = stalls.getTotalMs();
+        targets.loadFactory();
+        if (targets.discoveries.listPendingDiscoveries().stream().anyMatch(Discovery::getNeedsOneMachine)) {
+            return Reports.ofFailure(
+                    FailureKind.FAILURE_KIND_WORKER, "another machine may be running the target", false);
+        }
+        Run run;
+        try {
+            run = callTarget(search, task.experiment(), needsFreshTarget, control);
+        } catch (LimitExceededException exception) {
+            return toReport(task, search.discardOversizeRun(task, exception, clock.getTimeMs() - startMs));
+        }
+        long elapsedMs = clock.getTimeMs() - startMs;
+        long stallMs = stalls.getTotalMs() - startStallMs;
+        TaskResult.Ran result = run.answer() == null
+                ? null
+                : search.reduceAnswer(
+                        task,
+                        run.answer(),
+                        Math.max(
+                                elapsedMs,
+                                ExperimentPrice.computePriceMs(definition.getExperimentDelayMs(), run.answer())));
+        TaskReport.Builder report = result == null
+                ? Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget())
+                : toReport(task, result);
+        report.putAllBuildChecksums(run.buildChecksums());
+        Judgement judgement = result == null ? null : result.judgement();
+        // A probe passes whatever the target did in it, so it shows nothing about this machine.
+        if (control == null || (!task.experiment().isProbe() && recordIfPassed(judgement))) {
+            return report;
+        }
+        if (stallMs >= Math.max(MIN_HARMFUL_STALL_MS, elapsedMs / HARMLESS_STALL_RATIO)) {
+            return Reports.ofFailure(
+                    FailureKind.FAILURE_KIND_WORKER,
+                    "the worker stalled for " + stallMs + " ms during the experiment",
+                    false);
+        }
+        if (judgement == null && !run.isFreshTarget()) {
+            // This failure only asks for a repetition in a fresh target.
+            return report;
+        }
+        Judgement controlJudgement =
+                result != null && task.experiment().isProbe() ? findProbeControl(task, result, run, control) : null;
+        if (controlJudgement == null) {
+            lastPass = null;
+            controlJudgement = judgeControl(
+                    control, task.experiment().equals(control) ? run : runControl(search, control, result != null));
+        }
+        return report.setControl(SolverCodec.encodeJudgement(controlJudgement));
     }
 
     /**

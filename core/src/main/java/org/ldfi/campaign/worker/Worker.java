@@ -321,8 +321,9 @@ public final class Worker {
         if (hasExhaustedHeap && campaignsById.size() > 1) {
             report.getFailureBuilder().setKind(FailureKind.FAILURE_KIND_WORKER);
         }
+        report.setSequence(++attemptSequence);
         if (report.hasFailure()) {
-            report.getFailureBuilder().setWorker(identity).setAttemptSequence(++attemptSequence);
+            report.getFailureBuilder().setWorker(identity).setAttemptSequence(attemptSequence);
         }
         boolean isUrgent = slots.needsTasks() || !report.getResult().hasRan();
         reporter.addReport(report.build(), isUrgent);

@@ -7,7 +7,7 @@ import org.ldfi.model.InputException;
  * The settings of a worker.
  *
  * @param workerId unique in the cluster, and stable across restarts
- * @param machine the host name, or empty if it is unknown; a failure is confirmed on another machine if there is one
+ * @param machine the id of the worker's machine; a failure is confirmed on another machine if there is one
  * @param slotCount how many tasks run at once
  * @param labels shown in the cluster's status, such as the host and the process id
  */

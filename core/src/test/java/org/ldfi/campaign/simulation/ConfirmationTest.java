@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.MachineIds;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.StopReason;
@@ -38,6 +39,24 @@ class ConfirmationTest {
         cluster.simulator.runFor(1_000);
 
         assertFindingsRanOnTwo(cluster, defineCampaign(cluster, mode), host -> cluster.getWorker(host).machine);
+    }
+
+    /** Another boot id may be the same machine after a reboot, so another host name is preferred. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void machinesAreToldApartByHostNameAndThenByBootId(boolean hasOtherHostName) {
+        SimulatedCluster cluster = SimulatedCluster.start(8, CoordinatorOptions.DEFAULT);
+        SimulatedWorker remote = cluster.workers.get(5);
+        cluster.workers.forEach(
+                worker -> worker.machine = MachineIds.formatId("host", hasOtherHostName ? worker.host : "boot"));
+        remote.machine = MachineIds.formatId(hasOtherHostName ? "other-host" : "host", "other-boot");
+        cluster.workers.forEach(SimulatedWorker::restart);
+        cluster.simulator.runFor(1_000);
+
+        assertFindingsRanOnTwo(
+                cluster,
+                defineCampaign(cluster, SearchOptions.Mode.WHOLE_RUN),
+                host -> String.valueOf(host.equals(remote.host)));
     }
 
     @Test

@@ -3,7 +3,9 @@ package org.ldfi.campaign.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -12,8 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Disposition;
-import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.LogPosition;
 import org.ldfi.campaign.proto.MembershipRequest;
@@ -28,6 +30,7 @@ import org.ldfi.campaign.state.TargetChecks;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.Search;
@@ -194,28 +197,95 @@ class ReportAcceptanceTest {
         assertThat(sendReport(copy)).isEqualTo(Disposition.DISPOSITION_CONFLICT);
     }
 
-    @Test
-    void aLimitThatOnlyALeftOutWorkerExceedsEndsNoCampaign() {
-        CampaignDefinition.Builder definition = definePassingCampaign().setExperimentDelayMs(1_000);
-        definition.getTargetBuilder().setVersion("worker-1");
-        cluster.getTarget("example").behaviour =
-                (run, evidence) -> new Evidence(true, null, run.host(), true, true, evidence.spans());
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLimitInTheFirstReportOfAnotherBuildEndsNoCampaign(int minFaultCount) {
+        CampaignDefinition.Builder definition = cluster.defineDeployedCampaign(
+                        "example", Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN)
+                .setExperimentDelayMs(100);
+        definition.getTargetBuilder().setVersion("v2");
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            boolean isStale = run.host().equals("worker-2");
+            if (isStale && run.experiment().faults().size() >= minFaultCount) {
+                throw new LimitExceededException("the answer of v1 has too many spans");
+            }
+            return new Evidence(
+                    evidence.passed(), evidence.reason(), isStale ? "v1" : "v2", true, true, evidence.spans());
+        };
         long id = cluster.submit(definition);
         cluster.simulator.runUntil(
-                () -> !cluster.getCampaign(id).getStatus(0).getNoticesList().isEmpty(), TIMEOUT_MS);
-        TaskReport.Builder report = TaskReport.newBuilder()
-                .setCampaignId(id)
-                .setTaskId(cluster.getCampaign(id)
-                        .getSearch()
-                        .getOpenTasks()
-                        .iterator()
-                        .next()
-                        .id());
-        report.getFailureBuilder().setKind(FailureKind.FAILURE_KIND_LIMIT_EXCEEDED);
+                () -> cluster.getTarget("example").runs.stream()
+                        .anyMatch(run -> run.experiment().faults().size() > 0),
+                TIMEOUT_MS);
 
-        sendReport(report);
+        cluster.addWorker(1);
 
-        assertThat(cluster.awaitEnd(id, TIMEOUT_MS).getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+        assertThat(cluster.awaitEnd(id, TIMEOUT_MS).getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+        assertThat(cluster.getStatus(id).getNoticesList()).anyMatch(notice -> notice.contains("worker-2 was left out"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLimitThatEveryWorkerExceedsEndsTheCampaign(int minFaultCount) {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            if (run.experiment().faults().size() >= minFaultCount) {
+                throw new LimitExceededException("the answer has too many spans");
+            }
+            return evidence;
+        };
+
+        CampaignSummary summary = cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS);
+
+        assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_LIMIT_EXCEEDED);
+        assertThat(summary.getStopMessage()).isEqualTo("the answer has too many spans");
+    }
+
+    @Test
+    void copiesOfOneFailedAttemptDoNotLetAnotherWorkerConfirmItsOwnFailure() {
+        CampaignDefinition.Builder definition = definePassingCampaign().setExperimentDelayMs(1_000);
+        Set<String> failedHosts = new HashSet<>();
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            if (failedHosts.add(run.host())) {
+                throw TargetException.ofInfrastructure("no port is free");
+            }
+            return evidence;
+        };
+        long id = cluster.submit(definition);
+        cluster.simulator.runUntil(
+                () -> cluster.getCampaign(id).getTargetChecks().isChecked("worker-0"), TIMEOUT_MS);
+
+        for (int copy = 0; copy < 3; copy++) {
+            sendReport(findCommittedReport(
+                    report -> report.getFailure().getWorker().getWorkerId().equals("worker-0")));
+        }
+
+        WorkerIdentity witness =
+                WorkerIdentity.newBuilder().setWorkerId("worker-1").build();
+        assertThat(cluster.getCampaign(id)
+                        .getWitnesses()
+                        .mayConfirm(witness, witness, cluster.checker.getState().getMembership()))
+                .isFalse();
+    }
+
+    @Test
+    void aFirstResultThatArrivesAfterACancellationIsDiscarded() {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        deployVersion(definition, "v1");
+        awaitPass(definition);
+        definition
+                .setSubmissionKey("cancelled")
+                .setExperimentDelayMs(TIMEOUT_MS)
+                .getTargetBuilder()
+                .clearVersion();
+        long id = cluster.submit(definition);
+        cluster.call(coordinator -> coordinator.cancelCampaign(
+                CancelRequest.newBuilder().setCampaignId(id).build()));
+
+        assertThat(sendReport(findCommittedReport(report -> report.getResult().hasRan())
+                        .setCampaignId(id)))
+                .isEqualTo(Disposition.DISPOSITION_DISCARDED);
     }
 
     @Test
@@ -307,7 +377,9 @@ class ReportAcceptanceTest {
     private Disposition sendReport(TaskReport.Builder report) {
         List<LogEntry> entries = listEntries();
         ReportRequest request = ReportRequest.newBuilder()
-                .setWorker(WorkerIdentity.newBuilder().setWorkerId("worker-0").setSearchVersion(SearchVersion.CURRENT))
+                .setWorker(report.getFailure().getWorker().toBuilder()
+                        .setWorkerId("worker-0")
+                        .setSearchVersion(SearchVersion.CURRENT))
                 .setPosition(LogPosition.newBuilder()
                         .setLeaderNonce(entries.get(entries.size() - 1).getLeaderNonce()))
                 .addReports(report)
