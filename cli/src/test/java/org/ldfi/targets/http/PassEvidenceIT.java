@@ -79,10 +79,25 @@ class PassEvidenceIT extends CampaignTestBase {
             Judgement judgement = judgePlan(factory, "b", ERROR);
 
             assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
-            assertThat(judgement.notes().remarks().stream()
-                            .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX)))
-                    .isEqualTo(hasGap);
+            assertThat(hasGap(judgement)).isEqualTo(hasGap);
         }
+    }
+
+    /** The same check fails for a request that was never sent: with the same reason, with another, or without any. */
+    @ParameterizedTest
+    @CsvSource({"echo missing, false", "echo missing $(ls | wc -l), true", "true, true"})
+    void aCheckThatAwaitedTheEffectOfItsRequestLeavesNoGap(String printCommand, boolean hasGap) throws Exception {
+        String check = "expect: {command: 'cd $LDFI_SCRATCH_DIRECTORY; test -e $LDFI_RUN_ID || { " + printCommand
+                + "; touch $LDFI_RUN_ID.checked; exit 1; }'}";
+
+        Judgement judgement = judgeFaults(formatFile("late_outbox", ONE_RUN + check), ERROR);
+
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+        assertThat(hasGap(judgement)).isEqualTo(hasGap);
+    }
+
+    private static boolean hasGap(Judgement judgement) {
+        return judgement.notes().remarks().stream().anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
     }
 
     @Test

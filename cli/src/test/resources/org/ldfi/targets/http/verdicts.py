@@ -103,6 +103,22 @@ def serve_late_repair(request: Request) -> int:
     return 200
 
 
+def serve_late_outbox(request: Request) -> int:
+    """Records each message; after a failed call, only once the check has missed it."""
+    path = SCRATCH_DIRECTORY / request.query.split("_")[0]
+
+    def write_outbox() -> None:
+        while not path.with_suffix(".checked").exists():
+            time.sleep(0.05)
+        path.touch()
+
+    if call_store(request):
+        path.touch()
+    else:
+        threading.Thread(target=write_outbox).start()
+    return 200
+
+
 def serve_late_untraced_call(request: Request) -> int:
     """Each failed call postpones the late one, so it never arrives during a run."""
     def call_if_due() -> None:
