@@ -97,7 +97,8 @@ class PassEvidenceIT extends CampaignTestBase {
     }
 
     private static boolean hasGap(Judgement judgement) {
-        return judgement.notes().remarks().stream().anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
+        return judgement.notes().remarks().stream()
+                .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
     }
 
     @Test

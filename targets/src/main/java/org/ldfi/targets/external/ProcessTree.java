@@ -2,6 +2,7 @@ package org.ldfi.targets.external;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -27,28 +28,34 @@ import java.util.concurrent.locks.LockSupport;
 public final class ProcessTree implements AutoCloseable {
     private static final String SESSION_SCRIPT = "command -v setsid >/dev/null && exec setsid \"$@\"; exec \"$@\"";
     private static final String REGISTRATION_SCRIPT = """
-            { echo $$ >"/proc/$0/fd/0" || kill -0 "$0"; } 2>/dev/null && exec "$@"
+            { echo $$ >"/proc/$0/fd/0" || kill -0 "$0"; } 2>/dev/null && [ ! -e "$LDFI_REVOCATION_FILE" ] && exec "$@"
             """;
     private static final String WATCHDOG_SCRIPT = """
             trap '' INT TERM HUP
             echo
             read -r pid || exit
             is_closing= level= members=
+            list_pids() { grep -lsE "$1" /proc/[0-9]*/"$2" | cut -d / -f 3; }
+            kill_tree() {
+              [ "$is_closing" ] || level=$(list_pids "\\) . [0-9]+ [0-9]+ $pid [^)]*$" stat; list_pids "$0=" environ)
+              while [ "$level" ]; do
+                members="$members $level"
+                level=$(list_pids "\\) . ($(echo $level | tr ' ' '|')) [^)]*$" stat)
+              done
+              kill -s KILL -- "-$pid" || command -v setsid >/dev/null || kill -s KILL "$pid"
+              kill -s KILL $members
+              exit
+            }
+            trap kill_tree USR1
             while read -r line; do
               case $line in
                 TERM) kill -s TERM -- "-$pid" || command -v setsid >/dev/null || kill -s TERM "$pid" ;;
                 CLOSE) is_closing=1 ;;
               esac
             done
-            list_pids() { grep -lsE "$1" /proc/[0-9]*/"$2" | cut -d / -f 3; }
-            [ "$is_closing" ] || level=$(list_pids "\\) . [0-9]+ [0-9]+ $pid [^)]*$" stat; list_pids "$0=" environ)
-            while [ "$level" ]; do
-              members="$members $level"
-              level=$(list_pids "\\) . ($(echo $level | tr ' ' '|')) [^)]*$" stat)
-            done
-            kill -s KILL -- "-$pid" || command -v setsid >/dev/null || kill -s KILL "$pid"
-            kill -s KILL $members
+            kill_tree
             """;
+    private static final String REVOCATION_VARIABLE = "LDFI_REVOCATION_FILE";
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -63,7 +70,16 @@ public final class ProcessTree implements AutoCloseable {
     public static ProcessTree start(ProcessBuilder builder) throws IOException {
         String markerName = "LDFI_PROCESS_TREE_" + UUID.randomUUID().toString().replace('-', '_');
         builder.environment().put(markerName, "1");
-        Process watchdog = new ProcessBuilder("sh", "-c", SESSION_SCRIPT, "sh", "sh", "-c", WATCHDOG_SCRIPT, markerName)
+        Process watchdog = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        SESSION_SCRIPT,
+                        "sh",
+                        "sh",
+                        "-c",
+                        WATCHDOG_SCRIPT,
+                        markerName,
+                        builder.environment().getOrDefault(REVOCATION_VARIABLE, ""))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         List<String> command = new ArrayList<>(List.of("sh", "-c", SESSION_SCRIPT, "sh"));
@@ -81,6 +97,28 @@ public final class ProcessTree implements AutoCloseable {
         } catch (IOException e) {
             watchdog.destroyForcibly();
             throw e;
+        }
+    }
+
+    /** Keeps the command of {@code builder} from starting once {@code revocationFile} exists, and lets {@link #killTrees} find it. */
+    public static void setRevocationFile(ProcessBuilder builder, Path revocationFile) {
+        builder.environment().put(REVOCATION_VARIABLE, revocationFile.toString());
+    }
+
+    /** Kills the trees that any JVM has started with {@code revocationFile}, as if that JVM had been killed. */
+    public static void killTrees(Path revocationFile) throws IOException, InterruptedException {
+        List<ProcessHandle> watchdogs = ProcessHandle.allProcesses()
+                .filter(handle -> List.of(handle.info().arguments().orElse(new String[0]))
+                        .containsAll(List.of(WATCHDOG_SCRIPT, revocationFile.toString())))
+                .toList();
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s USR1 \"$@\"; kill -s CONT \"$@\"", "sh"));
+        watchdogs.forEach(watchdog -> command.add(Long.toString(watchdog.pid())));
+        new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start()
+                .waitFor();
+        while (watchdogs.stream().anyMatch(ProcessTree::isRunning)) {
+            Thread.sleep(EXIT_POLL_INTERVAL.toMillis());
         }
     }
 

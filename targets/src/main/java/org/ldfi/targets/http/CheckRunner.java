@@ -1,10 +1,10 @@
 package org.ldfi.targets.http;
 
-import java.util.UUID;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
@@ -154,7 +154,8 @@ final class CheckRunner {
      * end of the faults, a similar delay without any fault, or a {@code failure} that reports a missing effect speaks for the first.
      * Otherwise no run can tell, and there is no verdict.
      */
-    private void recordRepair(Trial trial, Check check, Failure failure, long delayNanos) throws IOException, InterruptedException {
+    private void recordRepair(Trial trial, Check check, Failure failure, long delayNanos)
+            throws IOException, InterruptedException {
         TestBed bed = trial.bed();
         if (!check.copy().getRegistry().pollIdleCommands().isEmpty()) {
             bed.settleTimes.requireHold(trial.experiment());
@@ -166,7 +167,7 @@ final class CheckRunner {
             repairNanosByRequest.merge(faultFree, delayNanos, Math::max);
         } else if (!bed.settleTimes.needsHold(trial.experiment())
                 && (usualDelayNanos == null || delayNanos > 2 * usualDelayNanos + REPAIR_MARGIN.toNanos())
- && !isMissingEffect(check, failure)) {
+                && !isMissingEffect(check, failure)) {
             bed.notices.add(
                     RunNotes.GAP_PREFIX + "expect.command failed after a run of ["
                             + trial.experiment().faults() + "], and passed later without any call. If it"
@@ -179,8 +180,8 @@ final class CheckRunner {
      * means that the request's work is not done, and only that work, not the loss of state, can make the command pass.
      */
     private boolean isMissingEffect(Check check, Failure failure) throws IOException, InterruptedException {
-        Check control = new Check(
-                check.copy(), check.experiment(), UUID.randomUUID().toString(), check.response(), false);
+        Check control =
+                new Check(check.copy(), check.experiment(), UUID.randomUUID().toString(), check.response(), false);
         return failure.result() != null
                 && !failure.reason().equals(OutcomeCheck.DEFAULT_CHECK_REASON)
                 && failure.equals(runCommand(control, true));

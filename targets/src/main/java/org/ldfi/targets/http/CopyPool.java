@@ -2,6 +2,8 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -30,6 +32,7 @@ final class CopyPool implements AutoCloseable {
     private final ServicesFile file;
     private final CallNames names;
     private final HttpClient client;
+    private final Path revocationFile;
     private final CopyBudget budget = new CopyBudget();
     private final Map<SystemCopy, Integer> usedSlotsByCopy = new LinkedHashMap<>();
     private final Deque<Thread> waitingThreads = new ArrayDeque<>();
@@ -64,7 +67,8 @@ final class CopyPool implements AutoCloseable {
         }
     }
 
-    CopyPool(ServicesFile file, CallNames names, HttpClient client) {
+    CopyPool(ServicesFile file, CallNames names, HttpClient client, Path revocationFile) {
+        this.revocationFile = revocationFile;
         this.file = file;
         this.names = names;
         this.client = client;
@@ -206,6 +210,9 @@ final class CopyPool implements AutoCloseable {
         if (isClosed) {
             throw TargetException.ofInfrastructure("the services have been stopped");
         }
+        if (Files.exists(revocationFile)) {
+            throw TargetException.ofInfrastructure("another process stopped the services while this worker was paused");
+        }
     }
 
     /** Requests are served in order, so that shared leases do not starve an exclusive one; but see {@link #findSharedCopy}. */
@@ -290,6 +297,7 @@ final class CopyPool implements AutoCloseable {
                 file,
                 names,
                 client,
+                revocationFile,
                 usedSlotsByCopy.isEmpty() || listCopies().get(0).needsPrepare());
     }
 
@@ -325,6 +333,11 @@ final class CopyPool implements AutoCloseable {
     public void close() {
         stopCopies();
         try {
+            Files.deleteIfExists(revocationFile);
+        } catch (IOException e) {
+            LOGGER.warn("cannot delete {}: {}", revocationFile, e.toString());
+        }
+        try {
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         } catch (IllegalStateException e) {
             // The JVM is already shutting down, and the hook has nothing left to do.
@@ -349,7 +362,7 @@ final class CopyPool implements AutoCloseable {
     }
 
     private synchronized @Nullable Lease reserveIdleCopy(SystemCopy copy) {
-        if (isClosed || !usedSlotsByCopy.replace(copy, 0, file.concurrency())) {
+        if (!usedSlotsByCopy.replace(copy, 0, file.concurrency())) {
             return null;
         }
         exclusiveLeaseCount++;

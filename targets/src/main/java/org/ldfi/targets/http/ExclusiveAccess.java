@@ -2,9 +2,11 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.external.ProcessTree;
 
 /** Makes the processes of one machine take turns on services whose copies may share state. Thread-safe. */
 final class ExclusiveAccess {
@@ -28,6 +30,11 @@ final class ExclusiveAccess {
 
     /** Performs {@code action} while no other process uses the services. Calls may nest. */
     <T> T performAction(Action<T> action) throws TargetException, IOException, InterruptedException {
+        if (bed.discoveries.isOnCluster()) {
+            // A worker replaces a target that has failed, and its tasks run elsewhere.
+            lock.allowRevocation();
+        }
+        bed.pool.checkOpen();
         if (!awaitLock()) {
             if (bed.pool.allowsOnlyOneCopy()) {
                 throw TargetException.ofInfrastructure(
@@ -44,7 +51,7 @@ final class ExclusiveAccess {
         }
     }
 
-    /** Returns false if the holder of the lock has stopped its heartbeats. */
+    /** Returns false if the holder of the lock has stopped its heartbeats, and is no worker. */
     private boolean awaitLock() throws TargetException, IOException, InterruptedException {
         FileTime lastHeartbeatTime = null;
         long lastCheckNanos = bed.clock.getNanos();
@@ -53,7 +60,7 @@ final class ExclusiveAccess {
             bed.pool.checkOpen();
             if (bed.clock.getNanos() - lastCheckNanos > HEARTBEAT_TIMEOUT.toNanos()) {
                 FileTime heartbeatTime = lock.readHeartbeatTime();
-                if (heartbeatTime.equals(lastHeartbeatTime)) {
+                if (heartbeatTime.equals(lastHeartbeatTime) && !revokeTurn()) {
                     return false;
                 }
                 lastHeartbeatTime = heartbeatTime;
@@ -61,6 +68,22 @@ final class ExclusiveAccess {
             }
         }
         return true;
+    }
+
+    /** Ends the turn and the services of a paused worker. Returns false if the holder of the lock is no worker. */
+    private boolean revokeTurn() throws IOException, InterruptedException {
+        Path revocationFile = lock.revokeLock();
+        if (revocationFile != null) {
+            ProcessTree.killTrees(revocationFile);
+            // What only the stop command can end now counts as left by a killed process.
+            new MachineLock(bed.file, "start").deleteLockFile();
+        }
+        return revocationFile != null;
+    }
+
+    /** Returns the file that exists once another process has ended a turn of this one. No command may run from then on. */
+    Path getRevocationFile() {
+        return lock.getRevocationFile();
     }
 
     /** Returns whether other workers take turns with this one. The background work of its idle services would then change their outcomes. */
@@ -71,7 +94,8 @@ final class ExclusiveAccess {
     private void stopServices() {
         boolean wasInterrupted = Thread.interrupted();
         try {
-            if (mustStopIdleServices()) {
+            // A first copy that has served no request yet may also share state.
+            if (bed.discoveries.isOnCluster() && bed.pool.countUsableCopies() <= 1) {
                 bed.pool.stopIdleServices();
             }
         } catch (IOException e) {

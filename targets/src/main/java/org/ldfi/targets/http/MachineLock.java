@@ -36,9 +36,11 @@ final class MachineLock {
 
     private final Path lockFile;
     private final Semaphore permit;
+    private final String holderId = UUID.randomUUID().toString();
     private volatile @Nullable FileChannel channel;
     private @Nullable Future<?> heartbeat;
     private int holderCount;
+    private boolean isRevocable;
 
     /** Locks with different {@code name}s are independent. */
     MachineLock(ServicesFile file, String name) {
@@ -59,7 +61,11 @@ final class MachineLock {
             try {
                 channel = FileChannel.open(
                         lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
-                holderCount = channel.tryLock() == null ? 0 : 1;
+                if (channel.tryLock() != null) {
+                    // The first byte is the heartbeat.
+                    channel.truncate(0).write(StandardCharsets.US_ASCII.encode(isRevocable ? holderId : ""), 1);
+                    holderCount = 1;
+                }
                 heartbeat = holderCount == 0
                         ? null
                         : HEARTBEAT_TIMER.scheduleWithFixedDelay(
@@ -83,6 +89,40 @@ final class MachineLock {
     /** Returns a time that advances while the holder's process runs. */
     FileTime readHeartbeatTime() throws IOException {
         return Files.getLastModifiedTime(lockFile);
+    }
+
+    /** Lets other processes {@linkplain #revokeLock revoke} this lock. Its holder must watch {@link #getRevocationFile}. */
+    synchronized void allowRevocation() {
+        isRevocable = true;
+    }
+
+    /** Returns the file that exists once another process has revoked this lock. */
+    Path getRevocationFile() {
+        return resolveRevocationFile(holderId);
+    }
+
+    private Path resolveRevocationFile(String id) {
+        return lockFile.resolveSibling("ldfi-revoked-lock-" + id).toAbsolutePath();
+    }
+
+    /** Frees the lock that another process holds, and returns that holder's revocation file; or null if it allows no revocation. */
+    @Nullable
+    synchronized Path revokeLock() throws IOException {
+        if (!permit.tryAcquire()) {
+            // Reading the file would release the lock of this process.
+            return null;
+        }
+        try {
+            String id = Files.readString(lockFile).trim();
+            return id.isEmpty() ? null : Files.move(lockFile, resolveRevocationFile(id));
+        } finally {
+            permit.release();
+        }
+    }
+
+    /** Frees the lock without notice to its holder. */
+    void deleteLockFile() throws IOException {
+        Files.deleteIfExists(lockFile);
     }
 
     void releaseLock() {

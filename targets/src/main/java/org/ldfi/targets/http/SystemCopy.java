@@ -2,6 +2,7 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -50,14 +51,15 @@ final class SystemCopy implements AutoCloseable {
     private volatile CheckRunner.@Nullable Check passedCheck;
 
     /** Reserves the ports. {@code needsPrepare} says whether the first start must run the {@code prepare} command. */
-    SystemCopy(ServicesFile file, CallNames names, HttpClient client, boolean needsPrepare) throws IOException {
+    SystemCopy(ServicesFile file, CallNames names, HttpClient client, Path revocationFile, boolean needsPrepare)
+            throws IOException {
         this.file = file;
         this.names = names;
         this.startLock = new MachineLock(file, "start");
         this.needsPrepare = needsPrepare;
         try {
             this.deployment = Deployment.create(file, ports);
-            this.processes = new SystemProcesses(file, deployment, client);
+            this.processes = new SystemProcesses(file, deployment, client, revocationFile);
             registry.setCallerLookup(processes::isCaller);
         } catch (IOException | RuntimeException e) {
             proxies.close();

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
+import org.ldfi.targets.external.ProcessTree;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class SystemProcesses implements AutoCloseable {
 
     private final ServicesFile file;
     private final Deployment deployment;
+    private final Path revocationFile;
     private final ReadinessCheck readiness;
     private final Path directory = Files.createTempDirectory("ldfi-services-");
     private final Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
@@ -54,7 +56,9 @@ final class SystemProcesses implements AutoCloseable {
     private boolean needsStop;
     private volatile boolean isClosed;
 
-    SystemProcesses(ServicesFile file, Deployment deployment, HttpClient client) throws IOException {
+    SystemProcesses(ServicesFile file, Deployment deployment, HttpClient client, Path revocationFile)
+            throws IOException {
+        this.revocationFile = revocationFile;
         this.file = file;
         this.deployment = deployment;
         this.callers = new CallerProcesses(deployment.instances().stream()
@@ -190,8 +194,14 @@ final class SystemProcesses implements AutoCloseable {
         stopProcesses(instances.stream().map(Instance::name).toList());
     }
 
-    /** Runs the {@code stop} command, ends every process, and empties the scratch directory. */
+    /** Runs the {@code stop} command, ends every process, and empties the scratch directory. It waits for a concurrent {@link #close}. */
     synchronized void stopSystem() throws IOException, InterruptedException {
+        if (!isClosed) {
+            stopAndClearSystem();
+        }
+    }
+
+    private void stopAndClearSystem() throws IOException, InterruptedException {
         try {
             runCommand("stop", needsStop ? file.commands().stop() : null);
         } finally {
@@ -304,7 +314,9 @@ final class SystemProcesses implements AutoCloseable {
         Map<String, String> environment = new HashMap<>(deployment.environment());
         environment.put("LDFI_SCRATCH_DIRECTORY", scratchDirectory.toString());
         environment.putAll(variables);
-        return command.createBuilder(environment).redirectInput(new File("/dev/null"));
+        ProcessBuilder builder = command.createBuilder(environment).redirectInput(new File("/dev/null"));
+        ProcessTree.setRevocationFile(builder, revocationFile);
+        return builder;
     }
 
     private synchronized void startProcess(String label, @Nullable ShellCommand command, Map<String, String> variables)
@@ -340,7 +352,7 @@ final class SystemProcesses implements AutoCloseable {
         isClosed = true;
         boolean wasInterrupted = Thread.interrupted();
         try {
-            stopSystem();
+            stopAndClearSystem();
         } catch (IOException | UncheckedIOException | InputException e) {
             LOGGER.warn("{}", e.getMessage());
         } catch (InterruptedException e) {

@@ -87,7 +87,7 @@ final class TestBed implements AutoCloseable {
                 invalidations, failures, discoveries, notices, file.timing().lateWindow());
         this.settleTimes = new SettleTimes(file.timing(), clock, invalidations, failures, discoveries, notices);
 
-        this.pool = new CopyPool(file, names, client);
+        this.pool = new CopyPool(file, names, client, exclusiveAccess.getRevocationFile());
         this.executor = new RunExecutor(file, client, settleTimes, untraced, backgroundCommands);
     }
 
