@@ -5,7 +5,7 @@ file equals one that the release could have written.
 
 | file | what is checked | what stays undetected |
 | --- | --- | --- |
-| JSON results before 0.4.0 | The syntax and the types | A changed digit or letter that leaves a valid result |
+| JSON results before 0.4.0 | The syntax, the types, and `max_faults` against `campaign.json` (`OutputDirectoryTest.resultWithoutAChecksumMustHaveTheSizeOfItsCampaign`) | A changed digit or letter that leaves a valid result |
 | An embedded log before 0.4.0 | The CRC-32C of each record, and that no valid record follows an invalid one | A cut or zeroed end, which equals a crash during an earlier append. A resume runs those experiments again. |
 | A backup of 0.1.0 | The snapshot's MD5, and the position against the snapshot's applied index and leaderships | A term that is too high, as failed elections also leave it (`ClusterKnownIssuesIT`). It changes no campaign. |
 

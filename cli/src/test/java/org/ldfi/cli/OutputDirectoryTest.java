@@ -24,6 +24,8 @@ import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.solver.diagram.FailingSetDiagram;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** An output directory is whole at every instant, is from one state of its campaign, and loses no result. */
 @Timeout(300)
@@ -113,6 +115,17 @@ class OutputDirectoryTest {
         runLdfi("report", output).assertRefused("result.json: the file is damaged");
         runLdfi("run", EXAMPLE, "--max-faults", 1, "--output", output)
                 .assertRefused("result.json: the file is damaged");
+    }
+
+    @Test
+    void resultWithoutAChecksumMustHaveTheSizeOfItsCampaign() throws IOException {
+        runLdfi("run", EXAMPLE, "--max-faults", 1, "--output", output);
+        Path file = output.resolve("result.json");
+        ObjectNode result = ((ObjectNode) JsonMapper.shared().readTree(file)).without("checksum");
+        Files.writeString(
+                file, result.put("max_faults", 3).put("complete_up_to", 3).toString());
+
+        runLdfi("report", output).assertRefused("max_faults is 3, but campaign.json has 1");
     }
 
     @Test

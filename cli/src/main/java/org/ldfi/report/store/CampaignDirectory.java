@@ -86,7 +86,14 @@ public final class CampaignDirectory {
 
     public CampaignResult readResult() {
         checkHasResult();
-        return VersionedJson.readDocument(path.resolve(RESULT_FILE), CampaignResult.class);
+        CampaignResult result = VersionedJson.readDocument(path.resolve(RESULT_FILE), CampaignResult.class);
+        // The documents of releases before 0.4.0 have no checksum.
+        int maxFaults = readManifest().options().maxFaults();
+        if (result.maxFaults() != maxFaults) {
+            throw new InputException(path.resolve(RESULT_FILE) + ": the file is damaged: max_faults is "
+                    + result.maxFaults() + ", but " + MANIFEST_FILE + " has " + maxFaults);
+        }
+        return result;
     }
 
     /** Returns the finding with {@code id}, or the only one whose id starts with it. */
