@@ -277,6 +277,11 @@ public final class Search {
                 .toList();
     }
 
+    /** Returns those of {@link #getNotices} that the notes of the counted runs give, whatever the strategy. */
+    public List<String> getRunNotices() {
+        return notes.listNotices();
+    }
+
     /** Returns the target's promises on which the conclusions rest. */
     public List<String> getPromises() {
         return host.getStrategy().getPromises();

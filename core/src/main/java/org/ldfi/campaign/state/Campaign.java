@@ -290,7 +290,7 @@ public final class Campaign {
         if (isAllowed
                 && (step.hasCurrentSearch()
                         || step.hasEndRecords()
-                        || getForeignReplay().inheritStop())) {
+                        || getForeignReplay().inheritStop(stop.getReason()))) {
             endCampaign(stop.getReason(), stop.getMessage(), step);
         }
     }

@@ -71,14 +71,19 @@ record ForeignReplay(
         return isFinal;
     }
 
-    /** Returns whether a logged stop ends the campaign, which it must not if that would drop a finding. */
-    boolean inheritStop() {
+    /**
+     * Returns whether a logged stop ends the campaign. If that would drop a finding, the campaign is searched again,
+     * unless the user cancelled it.
+     */
+    boolean inheritStop(StopReason reason) {
         record.setMayHaveEnded(true);
-        return canRestoreFindings();
+        return reason == StopReason.STOP_REASON_CANCELLED || canRestoreFindings();
     }
 
     /** Adds the findings to the status and the export of a campaign that is ending. */
     void archiveResult() {
+        // The failed attempts are deleted at the end, but the log may hold a resume and a verdict.
+        record.setHasUnknownResult(hasUnknownResult());
         CampaignSummary.Builder summary = getSummary();
         if (summary.getStopReason() == StopReason.STOP_REASON_NONDETERMINISTIC
                 || !allowsVerdict(summary.getCompleteUpTo())) {
@@ -86,6 +91,10 @@ record ForeignReplay(
         }
         ReconstructedResult result = deriveResult();
         result.fillStatus(record.getStatusBuilder());
+        if (!canRestoreFindings()) {
+            record.getStatusBuilder()
+                    .addNotices("findings may be missing, or have other ids, until the campaign is resumed");
+        }
         data.archiveWithoutLineage(search, result.getFailingSets(), record.getProgressList());
     }
 
@@ -93,13 +102,15 @@ record ForeignReplay(
     private boolean canRestoreFindings() {
         boolean mayBeInferred = !record.getHasTracedCauses()
                 && search.streamExperiments(0).anyMatch(run -> run.experiment().isProbe());
-        return !failedAttempts.hasRepeatedTargetFailure()
-                && !(mayBeInferred && deriveResult().hasFindings());
+        return !hasUnknownResult() && !(mayBeInferred && deriveResult().hasFindings());
+    }
+
+    private boolean hasUnknownResult() {
+        return record.getHasUnknownResult() || failedAttempts.hasRepeatedTargetFailure();
     }
 
     private boolean allowsVerdict(int size) {
-        return !record.getHasUnknownResult()
-                && canRestoreFindings()
+        return canRestoreFindings()
                 && search.getExperimentCount() > 0
                 && deriveResult().allowsVerdict(size);
     }

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.state;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.lineage.ExitCauses;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
@@ -33,6 +35,7 @@ final class ReconstructedResult {
     private final Map<Request, Integer> requestIndexes = new HashMap<>();
     private final List<CountedExperiment> failures;
     private final List<Finding> findings;
+    private final Search search;
 
     /** The part of a judgement that no strategy refines. */
     private record Signature(String reason, long evidenceDigest) {
@@ -46,6 +49,7 @@ final class ReconstructedResult {
 
     /** The history of {@code data} holds the results after the first {@code inheritedCount} experiments of {@code search}. */
     ReconstructedResult(Search search, CampaignData data, int inheritedCount) {
+        this.search = search;
         List<Request> requests = search.getOptions().requests();
         for (int index = 0; index < requests.size(); index++) {
             requestIndexes.putIfAbsent(requests.get(index), index);
@@ -69,7 +73,7 @@ final class ReconstructedResult {
         findings =
                 failures.stream()
                         .collect(Collectors.groupingBy(
-                                run -> getCause(run.judgement()).computeId()))
+                                run -> getFindingCause(run).computeId()))
                         .values()
                         .stream()
                         .flatMap(runs -> runs.stream()
@@ -93,7 +97,15 @@ final class ReconstructedResult {
     }
 
     void fillStatus(CampaignStatus.Builder status) {
-        status.setIsReconstructed(true).clearPromises().clearNotices().addNotices(NOTICE);
+        // The other notices of the search describe a strategy that has not run.
+        List<String> notices = new ArrayList<>(status.getNoticesList());
+        notices.removeAll(search.getNotices());
+        status.setIsReconstructed(true)
+                .clearPromises()
+                .clearNotices()
+                .addNotices(NOTICE)
+                .addAllNotices(search.getRunNotices())
+                .addAllNotices(notices);
         findings.forEach(
                 finding -> status.addFindings(SolverCodec.encodeFinding(finding).toByteString()));
         status.getSummaryBuilder()
@@ -118,7 +130,7 @@ final class ReconstructedResult {
     private Finding createFinding(CountedExperiment representative, List<CountedExperiment> runs) {
         BitSet affectedRequests = new BitSet();
         runs.forEach(run -> affectedRequests.set(getRequestIndex(run)));
-        Cause cause = getCause(representative.judgement());
+        Cause cause = getFindingCause(representative);
         return new Finding(
                 cause.computeId(),
                 cause,
@@ -131,6 +143,10 @@ final class ReconstructedResult {
 
     private int getRequestIndex(CountedExperiment run) {
         return Objects.requireNonNull(requestIndexes.get(run.experiment().request()));
+    }
+
+    private static Cause getFindingCause(CountedExperiment run) {
+        return ExitCauses.addFaults(getCause(run.judgement()), run.experiment().faults());
     }
 
     private static Cause getCause(Judgement failure) {

@@ -23,11 +23,14 @@ import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.EndPart;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.SectionPage;
+import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.CampaignStateMachine;
 import org.ldfi.mesh.emulator.PlainEmulator;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.SearchOptions;
@@ -168,7 +171,7 @@ class EndRecordTest {
     }
 
     @Test
-    void aCancelledCampaignWithAFindingFromFailedAttemptsIsSearchedAgain() {
+    void aCancelledCampaignWithAFindingFromFailedAttemptsStaysCancelledUntilItIsResumed() {
         CampaignDefinition.Builder definition = defineCampaign("example", 2).setExperimentDelayMs(100);
         cluster.checker.comparesWithOracle = false;
         cluster.getTarget("example").behaviour = (run, evidence) ->
@@ -184,8 +187,39 @@ class EndRecordTest {
                 TIMEOUT_MS);
         assertThat(cancelCampaign(id).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
 
+        CampaignStatus.Builder replayed = replayLog(cluster, EndRecordTest::convertToFormat3)
+                .getCampaign(id)
+                .getStatus(0);
+        assertThat(replayed.getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_CANCELLED);
+        assertThat(replayed.getSummary().hasCompleteUpTo()).isFalse();
+        assertThat(replayed.getNoticesList()).anyMatch(notice -> notice.contains("findings may be missing"));
+
+        // The verdict that the earlier release gave after a resume includes the missing finding.
+        cluster.resume(definition);
+        cluster.awaitEnd(id, TIMEOUT_MS);
         assertThat(replayLog(cluster, EndRecordTest::convertToFormat3).getRunningCampaigns())
                 .hasSize(1);
+    }
+
+    @Test
+    void aLogWithoutEndRecordsKeepsTheNoticesOfAVerdict() {
+        cluster.addWorker(1);
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN);
+        RunNotes notes = new RunNotes(List.of(new RunNotes.Remark("", "a call has no trace context")), List.of(), null);
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) -> run.host().equals("worker-1")
+                ? Breakage.VIOLATION.answer(evidence)
+                : new Evidence(true, null, null, true, true, evidence.spans(), null, notes);
+        cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(100)), TIMEOUT_MS);
+
+        assertThat(replayLog(cluster, EndRecordTest::convertToFormat3)
+                        .getCampaign(1)
+                        .getStatus(0)
+                        .getNoticesList())
+                .anyMatch(notice -> notice.contains("worker-1 was left out"))
+                .anyMatch(notice -> notice.contains("a call has no trace context"))
+                .noneMatch(notice -> notice.contains("the search started again"));
     }
 
     @Test
