@@ -27,4 +27,4 @@ experiment counts. What needs the old solver cannot be restored:
   target until it is resumed, and writes any other end without `complete_up_to`.
 - A cause that the inferred search refined. A campaign with such findings is searched again.
 - A finding that came from failed attempts, which do not name their experiment, and an end by mixed versions, a worker's limit or repeated exceptions.
-  Such a campaign is searched again. So is one whose experiments do not bear out its verdict.
+  Such a campaign is searched again. So is one whose experiments do not bear out its verdict. A cancelled one waits for a resume.
