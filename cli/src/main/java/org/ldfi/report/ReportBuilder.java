@@ -163,9 +163,13 @@ public final class ReportBuilder {
                                         directory.getPath(), change.finding().id())
                                 : "",
                         groups.listProblemIds(change.finding()),
-                        accepted.findAcceptance(change.finding()),
-                        accepted.isAccepted(change.finding())))
+                        isAcceptable(change) ? accepted.findAcceptance(change.finding()) : null,
+                        isAcceptable(change) && accepted.isAccepted(change.finding())))
                 .toList();
+    }
+
+    private boolean isAcceptable(Change change) {
+        return comparison == null || !comparison.hasFailedRequest(change);
     }
 
     private static void summarizeSets(FailingSetDiagram sets, Map<String, SetSummary> summariesById) {

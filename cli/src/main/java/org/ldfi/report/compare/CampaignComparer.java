@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
@@ -113,7 +114,9 @@ public final class CampaignComparer {
         RerunTable table = new RerunTable(current, coverage);
         table.collectEvidence(
                 absentChangesById.values().stream()
-                        .map(change -> change.finding().toExperiment())
+                        .flatMap(change ->
+                                Stream.concat(Stream.of(change.finding()), Stream.ofNullable(change.maskedFinding())))
+                        .map(FindingRecord::toExperiment)
                         .toList(),
                 rerunner);
         List<Rerun> reruns = table.getReruns();
@@ -121,6 +124,10 @@ public final class CampaignComparer {
         presentChanges.forEach(change -> changesById.put(change.finding().id(), change));
         for (Change earlier : absentChangesById.values()) {
             Change change = judgeAbsence(earlier, table);
+            FindingRecord masked = earlier.maskedFinding();
+            if (masked != null && (change.status() == Status.RESOLVED || change.obsolete())) {
+                change = judgeAbsence(earlier.createSuccessor(Status.UNKNOWN, masked, "", false), table);
+            }
             changesById.putIfAbsent(change.finding().id(), change);
         }
         for (Rerun rerun : reruns) {
@@ -189,13 +196,16 @@ public final class CampaignComparer {
         FindingRecord finding = earlier.finding();
         Experiment experiment = finding.toExperiment();
         List<Rerun> ownReruns = table.findReruns(experiment);
+        Predicate<Rerun> isComparable =
+                run -> !run.isFaultFreeFailure() || finding.faults().size() == 0;
         // The rerun of another finding can show this cause too.
         Optional<FindingRecord> sameFailure = Stream.concat(ownReruns.stream(), table.getReruns().stream())
+                .filter(isComparable)
                 .filter(run -> run.findingId().equals(finding.id()))
                 .findFirst()
                 .map(this::createFinding)
                 .or(() -> ownReruns.stream()
-                        .filter(run -> run.cause() != null)
+                        .filter(isComparable.and(run -> run.cause() != null))
                         .flatMap(run -> findRenamedFailure(finding, run).stream())
                         .findFirst());
         boolean isObsolete = table.hasObsoleteRequest(experiment);
@@ -257,7 +267,8 @@ public final class CampaignComparer {
         return (needsSearch
                         ? " No rerun reached its faults, and no search for other sets finished."
                         : " No rerun gave an answer.")
-                + " Accept it, or run a campaign with this baseline, --seed " + finding.seed() + " and --max-faults "
+                + (problem.isEmpty() ? " Accept it, or run" : " Run") + " a campaign with this baseline, --seed "
+                + finding.seed() + " and --max-faults "
                 + finding.faults().size()
                 + (table.hasObsoleteRequest(experiment)
                         ? "."
@@ -267,7 +278,7 @@ public final class CampaignComparer {
     /** Returns a sentence on why the request of {@code reruns} does not work, or the empty string. */
     private static String describeProblem(List<Rerun> reruns) {
         return reruns.stream()
-                .filter(run -> run.isProblem() || run.isFaultFreeFailure())
+                .filter(Rerun::hasFailedRequest)
                 .map(run -> (run.isProblem() ? " It cannot run again: " : " Its request fails with no fault injected: ")
                         + run.reason() + ".")
                 .findFirst()

@@ -62,6 +62,7 @@ public record Comparison(
      * @param rerunMissing whether the status needs a rerun or a search, and none gave an answer
      * @param obsolete whether the finding's request is no longer in use, so that the next campaign does not inherit the finding
      * @param inheritedIds the other ids that this defect had in the chain of baselines, whose acceptances still cover it
+     * @param maskedFinding if {@code finding} needs no fault, the last record of this defect that needed one; both must be resolved
      */
     public record Change(
             Status status,
@@ -70,9 +71,10 @@ public record Comparison(
             String explanation,
             @OptionalKey boolean rerunMissing,
             @OptionalKey boolean obsolete,
-            @OptionalKey List<String> inheritedIds) {
+            @OptionalKey List<String> inheritedIds,
+            @OptionalKey @Nullable FindingRecord maskedFinding) {
         Change(Status status, FindingRecord finding, Instant firstSeenAt, String explanation) {
-            this(status, finding, firstSeenAt, explanation, false, false, List.of());
+            this(status, finding, firstSeenAt, explanation, false, false, List.of(), null);
         }
 
         /** Returns the next status of this defect, whose record is now {@code newFinding}. */
@@ -81,11 +83,21 @@ public record Comparison(
             List<String> ids = Stream.concat(inheritedIds.stream(), Stream.of(finding.id()))
                     .filter(id -> !id.equals(newFinding.id()))
                     .toList();
-            return new Change(newStatus, newFinding, firstSeenAt, newExplanation, isRerunMissing, false, ids);
+            FindingRecord lastWithFaults = finding.faults().size() > 0 ? finding : maskedFinding;
+            return new Change(
+                    newStatus,
+                    newFinding,
+                    firstSeenAt,
+                    newExplanation,
+                    isRerunMissing,
+                    false,
+                    ids,
+                    newFinding.faults().size() == 0 ? lastWithFaults : null);
         }
 
         Change markObsolete(String newExplanation) {
-            return new Change(Status.UNKNOWN, finding, firstSeenAt, newExplanation, false, true, inheritedIds);
+            return new Change(
+                    Status.UNKNOWN, finding, firstSeenAt, newExplanation, false, true, inheritedIds, maskedFinding);
         }
 
         /** Returns whether the finding keeps the exit code from 0, unless it is accepted. */
@@ -146,6 +158,11 @@ public record Comparison(
         /** Returns whether the request failed without faults. */
         public boolean isFaultFreeFailure() {
             return cause != null && experiment.faults().size() == 0;
+        }
+
+        /** Returns whether the request cannot be sent, or failed without faults. */
+        boolean hasFailedRequest() {
+            return isProblem() || isFaultFreeFailure();
         }
 
         /** Returns whether this is a run of {@code other}, or a failed run of a subset of its faults. */
@@ -224,6 +241,14 @@ public record Comparison(
                         .filter(change -> change.status().isFailing())
                         .map(Change::finding)
                         .toList());
+    }
+
+    /** Returns whether {@code change} lacks its rerun because its request no longer works. That is not the defect that its acceptance covers. */
+    public boolean hasFailedRequest(Change change) {
+        return change.rerunMissing()
+                && reruns.stream()
+                        .anyMatch(rerun -> rerun.hasFailedRequest()
+                                && rerun.isAnswerFor(change.finding().toExperiment()));
     }
 
     public void write(CampaignDirectory directory) {

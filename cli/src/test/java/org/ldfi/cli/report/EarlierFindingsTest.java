@@ -12,6 +12,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
@@ -237,6 +240,38 @@ class EarlierFindingsTest {
         assertThat(thursday.invocation().assertExitCode(ExitCode.OK).out()).contains("0 unknown, 0 resolved");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"tv", "phone"})
+    void nightWithAFailureWithoutFaultsDoesNotResolveTheFindingOfItsCause(String sampledDevice) {
+        Run monday = runDeviceNight("monday", "tv", 1, 1);
+        Run tuesday = runDeviceNight("tuesday", sampledDevice, 80, 1, "--baseline", monday.path());
+
+        Run wednesday = runDeviceNight("wednesday", "phone", 1, 1, "--baseline", tuesday.path());
+
+        assertThat(wednesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .contains("1 ongoing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, 1", "1, 80"})
+    void acceptanceDoesNotCoverAnUnsampledRequestThatFailsWithoutFaults(int artworkLatencyMs, int drmLatencyMs) {
+        Run monday = runDeviceNight("monday", "tv", 1, 1);
+
+        Run tuesday = runDeviceNight(
+                "tuesday",
+                "phone",
+                artworkLatencyMs,
+                drmLatencyMs,
+                "--baseline",
+                monday.path(),
+                "--accepted",
+                writeAcceptance(getFindingId(monday)));
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out())
+                .startsWith("INCOMPLETE");
+        assertThat(tuesday.path().resolve("junit.xml")).content().contains("errors=\"1\"");
+    }
+
     @Test
     void rerunOnAnotherBuildIsNoAnswer() {
         Run monday = runCommand("monday", "error", 2);
@@ -300,6 +335,30 @@ class EarlierFindingsTest {
         execute("report", run.path(), "--target-command", command).assertExitCode(ExitCode.FINDINGS);
         assertThat(run.readPageData().at("/entries/0/diagnosis/root").isObject())
                 .isTrue();
+    }
+
+    /** Only a request from a TV calls the two services, and its one finding is the crash of artwork. */
+    private Run runDeviceNight(String name, String device, int artworkLatencyMs, int drmLatencyMs, Object... options) {
+        String mesh = """
+                version: 1
+                entry: {call: gateway.play, attempts: 2, timeout_ms: 900}
+                requests: [{device: %s}]
+                services:
+                  gateway:
+                    replicas: 2
+                    endpoints:
+                      play:
+                        steps:
+                          - {call: drm.get, when: {attribute: device, in: [tv]}, attempts: 2, timeout_ms: 50}
+                          - {call: artwork.get, when: {attribute: device, in: [tv]}, timeout_ms: 50}
+                  artwork: {endpoints: {get: {latency_ms: %d}}}
+                  drm: {replicas: 2, endpoints: {get: {latency_ms: %d}}}
+                """.formatted(device, artworkLatencyMs, drmLatencyMs);
+        return campaigns.runMesh(
+                name,
+                mesh,
+                Stream.concat(Stream.of("--fault-kinds=crash", "--max-faults=1"), Stream.of(options))
+                        .toArray());
     }
 
     private Run runSmallerNight(String name, Run baseline) {
