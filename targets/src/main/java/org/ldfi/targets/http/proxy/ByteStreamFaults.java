@@ -31,11 +31,14 @@ final class ByteStreamFaults extends ConnectionFaults {
 
     private final CommandFramer framer = new CommandFramer();
     private final CommandNames commandNames = new CommandNames();
-    /** The attempts that await a reply, in their order. The next bytes of the instance count as the reply to all. */
+    /** The attempts that await a reply, in their order. */
     private final List<Attempt> awaitingAttempts = new ArrayList<>();
 
     private final String deliveryName;
     private @Nullable PushFramer pushFramer;
+
+    /** How many replies precede that of the first awaiting attempt with a fault. They arrive. */
+    private int earlierReplyCount;
     /** The run of the latest attempt. */
     private @Nullable Run attemptRun;
     /** The latest command, if it awaits its reply. */
@@ -80,13 +83,22 @@ final class ByteStreamFaults extends ConnectionFaults {
     int readBytes(ByteBuf bytes, boolean isFromCaller, @Nullable Run run) {
         if (!Objects.equals(run, attemptRun)) {
             awaitingAttempts.clear();
+            earlierReplyCount = 0;
             attemptRun = null;
             hasAttemptInTransaction = false;
         }
         if (run != null) {
             handshake.endHandshake();
         }
-        return isFromCaller ? readCommands(bytes, run) : readReply(bytes, run);
+        if (isFromCaller) {
+            return readCommands(bytes, run);
+        }
+        return earlierReplyCount > 0 ? readEarlierReplies(bytes, run) : readReply(bytes, run);
+    }
+
+    @Override
+    boolean awaitsEarlierReply(@Nullable Run run) {
+        return earlierReplyCount > 0 && Objects.equals(run, attemptRun);
     }
 
     private int readCommands(ByteBuf bytes, @Nullable Run run) {
@@ -109,6 +121,10 @@ final class ByteStreamFaults extends ConnectionFaults {
             }
             if (command != null && !beginCommand(run, command)) {
                 return startIndex;
+            }
+            PushFramer replies = findPushFramer();
+            if (replies != null) {
+                replies.recordCallerMessage(sample);
             }
             if (isSilenced()) {
                 return bytes.writerIndex();
@@ -164,9 +180,29 @@ final class ByteStreamFaults extends ConnectionFaults {
 
     private void awaitReply(@Nullable Attempt attempt) {
         if (attempt != null) {
+            if (isReadingCaller() && pushFramer != null && !isOpaque() && hasFault(attempt) && awaitingAttempts.stream().noneMatch(ByteStreamFaults::hasFault)) {
+                earlierReplyCount = pushFramer.getPendingReplyCount();
+            }
             attemptRun = attempt.run;
             awaitingAttempts.add(attempt);
         }
+    }
+
+    private static boolean hasFault(Attempt attempt) {
+        return !attempt.injection.equals(Injection.NONE);
+    }
+
+    private int readEarlierReplies(ByteBuf bytes, @Nullable Run run) {
+        PushFramer replies = Objects.requireNonNull(pushFramer);
+        for (int startIndex = 0; earlierReplyCount > 0 && replies.readMessage(bytes); startIndex = bytes.readerIndex()) {
+            int pendingCount = replies.getPendingReplyCount();
+            if (!readPush(replies, run)) {
+                earlierReplyCount = 0;
+                return startIndex;
+            }
+            earlierReplyCount -= pendingCount - replies.getPendingReplyCount();
+        }
+        return bytes.readerIndex() + (bytes.isReadable() && !isSilenced() ? readReply(bytes.slice(), run) : 0);
     }
 
     private int readReply(ByteBuf bytes, @Nullable Run run) {
@@ -249,19 +285,31 @@ final class ByteStreamFaults extends ConnectionFaults {
     }
 
     private int readPushes(ByteBuf bytes, @Nullable Run run) {
-        Dialect dialect = framer.getDialect();
-        if (pushFramer == null && (dialect == Dialect.REDIS || dialect == Dialect.POSTGRES)) {
-            pushFramer = new PushFramer(dialect == Dialect.POSTGRES);
-        }
-        for (int startIndex = 0;
-                pushFramer != null && pushFramer.readMessage(bytes);
-                startIndex = bytes.readerIndex()) {
-            String push = pushFramer.takePush();
-            if (push != null && !applyInjection(beginMessage(run, deliveryName, push), false)) {
+        PushFramer replies = findPushFramer();
+        for (int startIndex = 0; replies != null && replies.readMessage(bytes); startIndex = bytes.readerIndex()) {
+            if (!readPush(replies, run)) {
                 return startIndex;
             }
         }
         return bytes.writerIndex();
+    }
+
+    /** Returns whether the message that has just ended in {@code replies} arrives. */
+    private boolean readPush(PushFramer replies, @Nullable Run run) {
+        String push = replies.takePush();
+        return push == null || applyInjection(beginMessage(run, deliveryName, push), false);
+    }
+
+    private @Nullable PushFramer findPushFramer() {
+        Dialect dialect = framer.getDialect();
+        if (dialect != Dialect.REDIS && dialect != Dialect.POSTGRES) {
+            // An inline command of Redis changes only the dialect of the caller.
+            return dialect == Dialect.TLS ? null : pushFramer;
+        }
+        if (pushFramer == null) {
+            pushFramer = new PushFramer(dialect == Dialect.POSTGRES);
+        }
+        return pushFramer;
     }
 
     private boolean isOpaque() {

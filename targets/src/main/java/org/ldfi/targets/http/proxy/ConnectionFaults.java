@@ -54,15 +54,25 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         if (run != null && isFromCaller && !isEnding && !instance.isDown()) {
             closeIfCallerHasCrashed(run);
         }
-        if (isEnding || instance.isDown() || (isFromCaller ? dropsCallerBytes : isSilenced)) {
+        if (isEnding || instance.isDown() || (isFromCaller ? dropsCallerBytes : isSilenced && !awaitsEarlierReply(run))) {
             return 0;
         }
-        return isSilenced ? bytes.readableBytes() : readBytes(bytes.slice(), isFromCaller, run);
+        return isSilenced && isFromCaller ? bytes.readableBytes() : readBytes(bytes.slice(), isFromCaller, run);
+    }
+
+    /** Returns whether a command that precedes the one with a fault of {@code run} still awaits its reply. */
+    boolean awaitsEarlierReply(@Nullable Run run) {
+        return false;
     }
 
     /** Returns whether the latest bytes end where the receive buffer did, so that the sender may have written more with them. */
     final boolean hasFilledBuffer() {
         return hasFilledBuffer;
+    }
+
+    /** Returns whether the latest bytes are from the caller. */
+    final boolean isReadingCaller() {
+        return isReadingCaller;
     }
 
     private void closeIfCallerHasCrashed(Run run) {

@@ -6,7 +6,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the messages that Redis and PostgreSQL send without a command: those of a subscription, and notifications. */
+/**
+ * Finds the messages that Redis and PostgreSQL send without a command: those of a subscription, and notifications. It also counts the
+ * replies that are pending.
+ */
 final class PushFramer extends MessageFramer {
     private static final int POSTGRES_HEADER_BYTES = 5;
     /** A line of RESP that gives the length of a string, or the number of elements of an aggregate. */
@@ -15,12 +18,41 @@ final class PushFramer extends MessageFramer {
     private static final Pattern RESP_PUSH =
             Pattern.compile("[*>][234]\r\n\\$[0-9]+\r\n(?:[ps]?message|invalidate)\r\n");
 
+    private static final Pattern RESP_SUBSCRIBE = Pattern.compile("(?i)\\S+\r\n\\S+\r\n[ps]?subscribe\r\n");
+
+    /** The commands after which Redis leaves some commands unanswered. */
+    private static final Pattern RESP_NO_REPLY =
+            Pattern.compile("(?i)\\*0|\\S+\r\n\\S+\r\n(?:replconf|client\r\n\\S+\r\nreply)\r\n");
+
     private final boolean isPostgres;
     private final StringBuilder sample = new StringBuilder();
     private long remainingValueCount = 1;
+    private int pendingReplyCount;
+    private boolean mayOmitReplies;
+    private boolean hasSubscribed;
 
     PushFramer(boolean isPostgres) {
         this.isPostgres = isPostgres;
+    }
+
+    /** Records the caller's message that starts with {@code message}. */
+    void recordCallerMessage(String message) {
+        if (isPostgres) {
+            // ReadyForQuery answers Query, Sync and FunctionCall, but no Sync that arrives during a COPY.
+            pendingReplyCount += "QSF".indexOf(message.charAt(0)) >= 0 ? 1 : 0;
+            if ("dcf".indexOf(message.charAt(0)) >= 0) {
+                pendingReplyCount = 0;
+            }
+        } else {
+            pendingReplyCount++;
+            mayOmitReplies |= RESP_NO_REPLY.matcher(message).lookingAt();
+            hasSubscribed |= RESP_SUBSCRIBE.matcher(message).lookingAt();
+        }
+    }
+
+    /** Returns a lower bound of the number of replies that precede the reply to the caller's next message. */
+    int getPendingReplyCount() {
+        return mayOmitReplies ? 0 : pendingReplyCount;
     }
 
     /** Returns the start of the message that has just ended, or null if it is part of a reply. */
@@ -28,6 +60,16 @@ final class PushFramer extends MessageFramer {
     String takePush() {
         String text = sample.toString();
         sample.setLength(0);
+        String push = parsePush(text);
+        // Without a subscription, an array that resembles a push is a reply.
+        boolean endsReply = isPostgres ? text.startsWith("Z") : push == null || (text.startsWith("*") && !hasSubscribed);
+        if (endsReply && pendingReplyCount > 0) {
+            pendingReplyCount--;
+        }
+        return push;
+    }
+
+    private @Nullable String parsePush(String text) {
         if (isPostgres) {
             // A NotificationResponse starts with the id of the notifying process.
             return text.startsWith("A")
