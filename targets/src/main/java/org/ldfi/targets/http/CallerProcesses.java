@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,7 +18,16 @@ final class CallerProcesses {
     /** The kernel may skip a row of its table while other sockets close. */
     private static final int MAX_READ_COUNT = 4;
 
+    /** A crash looks up all open connections at once. No pair of ports is reused within this time. */
+    private static final long MAX_TABLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final Map<String, Integer> portsByInstance;
+
+    /** What has been read since {@link #socketTable}. */
+    private final Map<LoggedProcess, Set<String>> openSocketsByProcess = new HashMap<>();
+
+    private List<TcpSocket> socketTable = List.of();
+    private long tableNanos;
     /** The visible processes that listen on the ports of instances, with those instances; null before the first search. */
     private @Nullable Map<ProcessHandle, Set<String>> instancesByServer;
 
@@ -38,27 +48,18 @@ final class CallerProcesses {
             if (process == null && hasSharedServer(instance)) {
                 return null;
             }
-            List<TcpSocket> sockets = List.of();
-            Set<String> callerSockets = new HashSet<>();
-            for (int readCount = 0; readCount < MAX_READ_COUNT && callerSockets.isEmpty(); readCount++) {
-                sockets = OutsideResources.listSockets();
-                sockets.stream()
-                        .filter(socket -> socket.localPort() == callerPort && socket.remotePort() == proxyPort)
-                        .map(TcpSocket::name)
-                        .filter(name -> !name.equals(OutsideResources.CLOSED_SOCKET))
-                        .forEach(callerSockets::add);
-            }
+            Set<String> callerSockets = findSockets(callerPort, proxyPort);
             if (callerSockets.isEmpty()) {
                 return null;
             }
-            Set<String> ownSockets = listOpenSockets(process == null ? Stream.of() : process.streamHandles());
+            Set<String> ownSockets = process == null ? Set.of() : getOpenSockets(process);
             if (!Collections.disjoint(ownSockets, callerSockets)) {
                 return true;
             }
-            if (listServedInstances(ownSockets, sockets).contains(instance)
+            if (listServedInstances(ownSockets, socketTable).contains(instance)
                     || processesByInstance.entrySet().stream()
                             .filter(entry -> portsByInstance.containsKey(entry.getKey()))
-                            .map(entry -> listOpenSockets(entry.getValue().streamHandles()))
+                            .map(entry -> getOpenSockets(entry.getValue()))
                             .anyMatch(names -> !Collections.disjoint(names, callerSockets))) {
                 return false;
             }
@@ -66,10 +67,43 @@ final class CallerProcesses {
                     .filter(entry -> !Collections.disjoint(listOpenSockets(Stream.of(entry.getKey())), callerSockets))
                     .flatMap(entry -> entry.getValue().stream())
                     .collect(Collectors.toSet());
-            return callers.isEmpty() ? null : callers.contains(instance);
+            if (!callers.isEmpty()) {
+                return callers.contains(instance);
+            }
+            // A process of the system's own start command that has no port is a child of a server, or a separate consumer.
+            List<ProcessHandle> servers = findServers().entrySet().stream()
+                    .filter(entry -> entry.getValue().contains(instance))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            return servers.isEmpty() || processesByInstance.values().stream().allMatch(other -> Collections.disjoint(getOpenSockets(other), callerSockets))
+                    ? null
+                    : !Collections.disjoint(listOpenSockets(servers.stream().flatMap(ProcessHandle::descendants)), callerSockets);
         } catch (IOException e) {
             return null;
         }
+    }
+
+    private Set<String> findSockets(int callerPort, int proxyPort) throws IOException {
+        if (System.nanoTime() - tableNanos > MAX_TABLE_AGE_NANOS) {
+            socketTable = List.of();
+        }
+        for (int readCount = 0; ; readCount++) {
+            Set<String> names = socketTable.stream()
+                    .filter(socket -> socket.localPort() == callerPort && socket.remotePort() == proxyPort)
+                    .map(TcpSocket::name)
+                    .filter(name -> !name.equals(OutsideResources.CLOSED_SOCKET))
+                    .collect(Collectors.toSet());
+            if (!names.isEmpty() || readCount == MAX_READ_COUNT) {
+                return names;
+            }
+            socketTable = OutsideResources.listSockets();
+            tableNanos = System.nanoTime();
+            openSocketsByProcess.clear();
+        }
+    }
+
+    private Set<String> getOpenSockets(LoggedProcess process) {
+        return openSocketsByProcess.computeIfAbsent(process, key -> listOpenSockets(key.streamHandles()));
     }
 
     private boolean hasSharedServer(String instance) throws IOException {

@@ -1,5 +1,7 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.CrashRecovery.RecoveryKey;
+import org.ldfi.targets.http.Deployment.Instance;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -42,6 +44,7 @@ final class RunExecutor {
     private static final Pattern ATTEMPT_NUMBER = Pattern.compile("@[0-9]+");
 
     final CheckRunner checks;
+    final CrashRecovery crashRecovery = new CrashRecovery();
 
     private final ServicesFile file;
     private final HttpClient client;
@@ -123,6 +126,7 @@ final class RunExecutor {
         Failure failure;
         Check runCheck;
         Failure checkFailure = null;
+        List<Instance> resendingInstances = List.of();
         boolean isFirstRequest = copy.beginRun();
         try {
             try {
@@ -139,8 +143,12 @@ final class RunExecutor {
             }
             // A client that resends its commands after the recovery of a TCP service would race with the check.
             registry.removeRunWithoutTcpRecovery(run);
-            if (checks.usesTcpProxy()) {
-                registry.restoreTcpServices(run);
+            if (CrashRecovery.removeExitedProcesses(copy) || checks.usesTcpProxy()) {
+                boolean awaitsReconnection = !registry.getIsolation().listDisconnectedInstances().isEmpty();
+                resendingInstances = endFaults(copy, run, new RecoveryKey(experiment, false));
+                if (awaitsReconnection) {
+                    registry.awaitReconnection();
+                }
             }
             copy.getTimes().addRun(transcript.durationNanos());
             checkProtocols(copy, transcript.record());
@@ -161,6 +169,10 @@ final class RunExecutor {
                 // Accepting a failed response must not also accept the state that it leaves.
                 checkFailure = checks.runCheck(runCheck);
             }
+            List<Instance> lateSenders = endFaults(copy, run, new RecoveryKey(experiment, checkFailure != null));
+            if (checkFailure != null && resendingInstances.isEmpty()) {
+                resendingInstances = lateSenders;
+            }
         } finally {
             if (run != null) {
                 registry.removeRun(run);
@@ -172,6 +184,12 @@ final class RunExecutor {
             failure = mode == RunMode.PROBING || mode == RunMode.EXPLORATORY
                     ? checkFailure
                     : checks.awaitRepair(trial, runCheck, checkFailure);
+        }
+        if (failure == null ? !resendingInstances.isEmpty() : faults.size() == 0) {
+            crashRecovery.requireRestarts(copy);
+            resendingInstances.forEach(instance -> trial.bed().names.traffic.addGap(
+                    "expect.command passed only after the crashed " + instance.name() + " could resend its blocked commands,"
+                    + " which a real crash loses. Give that service a 'start' command of its own that stays in the foreground"));
         }
         copy.setPassedCheck(failure == null ? runCheck : null);
         RunRecord record = transcript.record();
@@ -189,6 +207,14 @@ final class RunExecutor {
                 untraced.removeBackgroundCalls(record.getUntracedCalls()));
     }
 
+    /** Ends the faults that outlast {@code run}. Returns the crashed instances that may now resend what the proxies have blocked. */
+    private List<Instance> endFaults(SystemCopy copy, Run run, RecoveryKey key) throws IOException, InterruptedException {
+        copy.getRegistry().restoreTcpServices(run);
+        boolean hasBlockedBytes = copy.getRegistry().getIsolation().hasBlockedBytes(run);
+        List<Instance> resumed = crashRecovery.recoverInstances(copy, key);
+        return hasBlockedBytes ? resumed : List.of();
+    }
+
     /** Keeps the faults of {@code run} until the window has passed or a process has exited. A further call ends the {@code trial}. */
     private void holdFaults(Trial trial, SystemCopy copy, Run run, RunRecord judged)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
@@ -201,6 +227,7 @@ final class RunExecutor {
         for (Duration delay = run.getIdleTime();
                 delay.compareTo(window) < 0 && copy.getProcesses().findProcessFailure() == null; ) {
             trial.awaitTime(Trial.POLL_INTERVAL);
+            CrashRecovery.removeExitedProcesses(copy);
             delay = Collections.min(List.of(window, Duration.ofNanos(clock.getNanos() - idleStartNanos)));
             CallRecord call = streamCalls(run.getRecord().getCalls())
                     .filter(other -> !judgedPaths.contains(other.path()) && !settleTimes.isEndless(other.callName()))
@@ -364,6 +391,7 @@ final class RunExecutor {
         }
         if (processFailure != null) {
             copy.markUnhealthy();
+            crashRecovery.requireRestarts(copy);
         }
         if (!lease.isExclusive()
                 && (processFailure != null

@@ -182,6 +182,9 @@ final class WatchGroup {
         }
         // An exit or a rejected late call during the checks would explain their failure.
         pollIdleCopy();
+        if (!failuresByIndex.isEmpty()) {
+            bed.executor.crashRecovery.requireRestarts(lease.copy());
+        }
         for (Member member : List.copyOf(members)) {
             Failure failure = failuresByIndex.get(member.index());
             if (failure != null && isAlone) {

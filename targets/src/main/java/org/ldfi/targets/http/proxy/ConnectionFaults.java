@@ -1,5 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.HashSet;
@@ -23,6 +24,10 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     /** Those of {@link #otherInstances} that may still be the caller. */
     private final Set<String> unknownInstances = new HashSet<>();
 
+    /** Null for an HTTP exchange, whose relay passes a close of the caller on. */
+    private @Nullable Channel upstream;
+
+    private @Nullable String crashedCaller;
     private boolean isReadingCaller;
     private boolean hasFilledBuffer;
     /** A stream that has lost bytes cannot go on, so it stays silent until its run closes it. */
@@ -51,8 +56,11 @@ abstract class ConnectionFaults implements Tunnel.Filter {
             // A caller may not get past its handshake, so any bytes count as the attempt that the hang met.
             run.recordHang(name);
         }
-        if (run != null && isFromCaller && !isEnding && !instance.isDown()) {
-            closeIfCallerHasCrashed(run);
+        if (!isEnding && !instance.isDown()) {
+            disconnectCrashedCaller();
+        }
+        if (crashedCaller != null && isFromCaller) {
+            instance.registry.getIsolation().recordBlockedBytes(crashedCaller);
         }
         if (isEnding || instance.isDown() || (isFromCaller ? dropsCallerBytes : isSilenced && !awaitsEarlierReply(run))) {
             return 0;
@@ -70,19 +78,38 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         return hasFilledBuffer;
     }
 
+    /** Returns whether the caller may keep this connection between requests. */
+    boolean isStanding() {
+        return true;
+    }
+
     /** Returns whether the latest bytes are from the caller. */
     final boolean isReadingCaller() {
         return isReadingCaller;
     }
 
-    private void closeIfCallerHasCrashed(Run run) {
-        Set<String> candidates = new HashSet<>(run.listCrashedInstances());
-        candidates.removeAll(otherInstances);
-        otherInstances.addAll(candidates);
-        if (instance.registry.isAnyCaller(candidates, caller, unknownInstances::add)) {
-            isEnding = true;
-            Channels.closeAbruptly(caller);
+    /**
+     * Disconnects the caller if it has crashed. The instance sees a close, which ends its session and locks. The caller's process sees
+     * silence, so that it does not keep reconnecting.
+     */
+    final void disconnectCrashedCaller() {
+        CrashIsolation isolation = instance.registry.getIsolation();
+        for (String candidate : isolation.listCrashedInstances()) {
+            if (crashedCaller == null
+                    && otherInstances.add(candidate)
+                    && instance.registry.isAnyCaller(List.of(candidate), caller, unknownInstances::add)) {
+                crashedCaller = candidate;
+                isEnding = true;
+                isolation.addDisconnectedCaller(candidate, caller);
+                Channels.closeAbruptly(upstream == null ? caller : upstream);
+            }
         }
+    }
+
+    @Override
+    public final void setUpstream(Channel channel) {
+        upstream = channel;
+        instance.addConnection(this, caller.closeFuture());
     }
 
     /** Returns the attempt of a message that has no reply and starts with {@code sample}, or null if it is none. */
@@ -155,11 +182,11 @@ abstract class ConnectionFaults implements Tunnel.Filter {
 
     private @Nullable Attempt recordCommand(Run run, String callName, MessageContent content) {
         CallNaming naming = instance.route.naming();
-        if (isReadingCaller) {
-            run.listCrashedInstances().stream()
-                    .filter(unknownInstances::contains)
-                    .forEach(naming.getTraffic()::recordUnknownSender);
-        }
+        // An instance that is down from the start gets work only through a delivery.
+        Set<String> crashedInstances = isReadingCaller ? run.listCrashedInstances() : instance.registry.getIsolation().listCrashedInstances();
+        crashedInstances.stream()
+                .filter(unknownInstances::contains)
+                .forEach(naming.getTraffic()::recordUnknownSender);
         Message command = Message.ofCommand(content);
         return run.recordCommand(instance.route.instance(), naming.formatCommandName(callName, command), command);
     }

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
+import io.netty.util.concurrent.Future;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -54,6 +55,7 @@ final class InstanceProxy {
     final Map<String, ByteStreamFaults.Reply> repliesByPoll = new HashMap<>();
 
     private final Listener listener;
+    private final Set<ConnectionFaults> untracedConnections = new HashSet<>();
     private final Set<Channel> callers = new HashSet<>();
     /** The HTTP/2 connections whose last bytes must arrive although the instance crashes. */
     private final Set<Channel> cutCallers = new HashSet<>();
@@ -95,6 +97,18 @@ final class InstanceProxy {
                 .syncUninterruptibly();
     }
 
+    void addConnection(ConnectionFaults connection, Future<?> endFuture) {
+        untracedConnections.add(connection);
+        endFuture.addListener(ended -> untracedConnections.remove(connection));
+    }
+
+    /** Ends the sessions and subscriptions that crashed instances have with this one. Runs on the event loop. */
+    void disconnectCrashedCallers() {
+        List.copyOf(untracedConnections).stream()
+                .filter(ConnectionFaults::isStanding)
+                .forEach(ConnectionFaults::disconnectCrashedCaller);
+    }
+
     boolean isCrashed() {
         return isCrashed;
     }
@@ -122,6 +136,8 @@ final class InstanceProxy {
                     run.addConnectionCloser(() -> Channels.closeAbruptly(connection));
                 }
                 setCrashed(true);
+                registry.getIsolation().addCrashedInstance(route.instance());
+                registry.getInstances().forEach(InstanceProxy::disconnectCrashedCallers);
                 return;
             }
         }

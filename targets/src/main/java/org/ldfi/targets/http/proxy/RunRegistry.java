@@ -46,6 +46,7 @@ public final class RunRegistry {
     private final Set<String> recoveredRunIds = new HashSet<>();
     private final Map<MessageContent, IdleCommand> idleCommandsByContent = new LinkedHashMap<>();
     private final Map<String, Long> standingCountsByCall = new HashMap<>();
+    private final CrashIsolation isolation = new CrashIsolation();
     private final AbortedHandshakes abortedHandshakes = new AbortedHandshakes();
     private final List<Runnable> beginListeners = new CopyOnWriteArrayList<>();
     private volatile CallerLookup callerLookup = (instance, callerPort, proxyPort) -> null;
@@ -92,7 +93,7 @@ public final class RunRegistry {
     /** Begins a run whose id is the random UUID {@code runId}. An earlier run with that id must have been removed. */
     public Run beginRun(RunPlan plan, String runId) {
         if (plan.isExclusive()) {
-            instances.forEach(instance -> instance.standingConnections.awaitReconnection());
+            awaitReconnection();
         }
         Run run = new Run(plan, runId);
         synchronized (this) {
@@ -106,8 +107,28 @@ public final class RunRegistry {
             awaitAll(instances.stream()
                     .filter(instance -> plan.isCrashed(instance.route.instance()))
                     .map(instance -> instance.setCrashed(true)));
+            instances.stream()
+                    .map(instance -> instance.route)
+                    // The first instance of an entry service still serves the client's steps.
+                    .filter(route -> !(route.naming().isEntry() && route.instance().endsWith(".0")))
+                    .map(ProxyServer.Route::instance)
+                    .filter(plan::isCrashed)
+                    .forEach(isolation::addCrashedInstance);
+            if (!isolation.listCrashedInstances().isEmpty()) {
+                awaitAll(instances.stream()
+                    .map(instance -> CompletableFuture.runAsync(instance::disconnectCrashedCallers, instance.eventLoop)));
+            }
         }
         return run;
+    }
+
+    /** Waits until callers have opened the connections again that they keep between requests. */
+    public void awaitReconnection() {
+        instances.forEach(instance -> instance.standingConnections.awaitReconnection());
+    }
+
+    public CrashIsolation getIsolation() {
+        return isolation;
     }
 
     /**
@@ -117,9 +138,12 @@ public final class RunRegistry {
     public void removeRun(Run run) {
         removeRunWithoutTcpRecovery(run);
         restoreTcpServices(run);
+        if (run.plan.isExclusive()) {
+            isolation.endIsolation();
+        }
     }
 
-    /** As {@link #removeRun}, but plain TCP services stay crashed or silent until {@link #restoreTcpServices}. */
+    /** As {@link #removeRun}, but plain TCP services stay crashed or silent until {@link #restoreTcpServices}, and the {@link CrashIsolation} lasts. */
     public void removeRunWithoutTcpRecovery(Run run) {
         synchronized (this) {
             String key = TraceContext.toKey(run.getTraceId());
@@ -332,6 +356,9 @@ public final class RunRegistry {
         // A subscription reconnects with the context of the request that first opened it.
         TrafficProfile traffic = route.naming().getTraffic();
         boolean isStanding = traffic.hasStandingCalls() && traffic.isStanding(callName.get());
+        if (isStanding && isAnyCaller(isolation.listCrashedInstances(), caller, unknownInstance -> {})) {
+            return Decision.REJECT;
+        }
         for (TraceContext context : isStanding ? List.<TraceContext>of() : contexts) {
             RemovedRun run = removedRuns.get(context.getKey());
             if (run != null) {

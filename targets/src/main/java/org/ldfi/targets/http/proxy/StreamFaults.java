@@ -65,6 +65,7 @@ final class StreamFaults extends ConnectionFaults {
         this.attempt = exchange.decision.attempt();
         this.request = new Direction(exchange.request);
         this.endFuture = instance.eventLoop.newPromise();
+        instance.addConnection(this, endFuture);
     }
 
     /** Returns the watcher of {@code exchange}, which has just begun, or null if it needs none. */
@@ -137,6 +138,7 @@ final class StreamFaults extends ConnectionFaults {
     }
 
     /** A call of a run is standing only if its response is a stream. */
+    @Override
     boolean isStanding() {
         return traffic.isStanding(callName) && (attempt == null || (isSuccess && isStream()));
     }

@@ -127,12 +127,12 @@ public final class TrafficProfile {
         return periodsByText.getOrDefault(text, isPoll ? Duration.ZERO : DEFAULT_PING_PERIOD);
     }
 
-    /** Records that a proxy had to guess whether {@code crashedInstance} has sent a message. */
+    /** Records that a proxy had to guess whether {@code crashedInstance} has sent or received a message. */
     void recordUnknownSender(String crashedInstance) {
-        gaps.add("after a mid-run crash of " + crashedInstance
+        gaps.add("after a crash of " + crashedInstance
                 + ", ldfi could not tell its messages from those of other instances, so it could not enforce the crash."
-                + " Run each instance as a process of its own, on Linux and outside containers, or leave crash-during and"
-                + " crash-mid-response out of --fault-kinds");
+                + " Run each instance as a process of its own, on Linux and outside containers, or leave its crashes"
+ + " out with --exclude or --fault-kinds");
     }
 
     /** Marks what repeats among the {@code commands} of a system without requests, and returns the names with a new mark. */

@@ -23,6 +23,9 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
         /** Returns how many of the first of {@code bytes} arrive. It leaves their reader index unchanged. */
         int countForwardedBytes(ByteBuf bytes, boolean isFromCaller);
 
+        /** Receives the connection to the instance, before any bytes. */
+        default void setUpstream(Channel channel) {}
+
         /** Notes that the caller has closed the connection, or its sending side. */
         default void handleCallerEnd() {}
 
@@ -40,6 +43,7 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
 
     static void connectChannels(Channel caller, Channel upstream, Filter filter) {
         upstream.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        filter.setUpstream(upstream);
         caller.pipeline().addLast(new Tunnel(upstream, filter, true));
         upstream.pipeline().addLast(new Tunnel(caller, filter, false));
     }

@@ -49,6 +49,36 @@ class CrashedCallerTest {
     }
 
     @Test
+    void idleSessionOfACrashedInstanceEnds() throws Exception {
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        Socket crashedCaller = database.connectCaller();
+        Socket session = database.acceptCaller();
+        passText(crashedCaller, session, CommandNamesTest.formatResp("SUBSCRIBE", "orders"));
+
+        crashOwner(crashedCaller);
+
+        expectEnd(session);
+        fixture.registry.removeRun(fixture.run);
+        expectEnd(crashedCaller);
+    }
+
+    @Test
+    void deliveryThatMayGoToAnInstanceUnderCrashIsAGap() throws Exception {
+        fixture.startInstance("orders.0", Protocol.HTTP);
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        Socket caller = database.connectCaller();
+        Socket session = database.acceptCaller();
+        fixture.beginRun("crash:orders.0");
+        passText(caller, session, CommandNamesTest.formatResp("SUBSCRIBE", "orders"));
+        passText(session, caller, CommandNamesTest.formatResp("subscribe", "orders", "1"));
+        assertThat(listGaps()).isEmpty();
+
+        passText(session, caller, CommandNamesTest.formatResp("message", "orders", "placed"));
+
+        assertThat(listGaps()).singleElement().asString().contains("orders.0");
+    }
+
+    @Test
     void callWithANewSpanIdAndTheForwardedB3HeadersIsNoRepeatOfTheClient() throws Exception {
         ProxyFixture.Instance billing = fixture.startInstance("billing.0", Protocol.HTTP);
         fixture.beginRun();

@@ -1,0 +1,108 @@
+package org.ldfi.targets.http;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.ldfi.model.Experiment;
+import org.ldfi.targets.http.Deployment.Instance;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+
+/**
+ * Ends the crash of the instances that the proxies have disconnected. At first their processes resume, since a check may read their
+ * memory. A real crash would have lost that memory, so a run is repeated with a restart if it may have decided the outcome. Thread-safe.
+ */
+final class CrashRecovery {
+    private final Set<RecoveryKey> restartKeys = new HashSet<>();
+
+    /** The recoveries whose processes have resumed, and could have been restarted. */
+    private final Map<SystemCopy, Map<RecoveryKey, Long>> resumeNanosByCopy = new HashMap<>();
+
+    /** A restart may erase the violation that a failed check has seen, so such a run needs its own reason for one. */
+    record RecoveryKey(Experiment experiment, boolean hasFailedCheck) {}
+
+    /** Returns whether a disconnected instance has exited. That is no failure, since it has crashed already. */
+    static boolean removeExitedProcesses(SystemCopy copy) {
+        List<Instance> exited = listDisconnectedInstances(copy).stream()
+                .filter(instance -> hasExited(copy, instance))
+                .toList();
+        if (!exited.isEmpty()) {
+            copy.getProcesses().stopInstances(exited);
+        }
+        return !exited.isEmpty();
+    }
+
+    /** Lets the disconnected instances of {@code copy} connect again. Returns those that have kept their process. */
+    List<Instance> recoverInstances(SystemCopy copy, RecoveryKey key) throws IOException, InterruptedException {
+        List<Instance> instances = listDisconnectedInstances(copy);
+        List<Instance> restarted = instances.stream()
+                .filter(instance -> hasExited(copy, instance)
+                        || (needsRestart(key) && copy.getProcesses().isRunning(instance)))
+                .toList();
+        List<Instance> resumed = instances.stream().filter(instance -> !restarted.contains(instance)).toList();
+        if (resumed.stream().anyMatch(copy.getProcesses()::isRunning)) {
+            recordResume(copy, key);
+        }
+        if (restarted.isEmpty()) {
+            copy.getRegistry().getIsolation().endIsolation();
+        } else {
+            restartInstances(copy, restarted);
+        }
+        return resumed;
+    }
+
+    /**
+     * Makes restarts of all recoveries in which a process of {@code copy} has resumed since its start.
+     *
+     * @throws DisturbedRunException if there are any
+     */
+    synchronized void requireRestarts(SystemCopy copy) throws DisturbedRunException {
+        Map<RecoveryKey, Long> resumeNanosByKey = resumeNanosByCopy.remove(copy);
+        if (resumeNanosByKey != null) {
+            long startNanos = System.nanoTime() - copy.getAge().toNanos();
+            resumeNanosByKey.values().removeIf(nanos -> nanos - startNanos < 0);
+            restartKeys.addAll(resumeNanosByKey.keySet());
+            if (!resumeNanosByKey.isEmpty()) {
+                copy.markUnhealthy();
+                throw new DisturbedRunException();
+            }
+        }
+    }
+
+    /** All other state stays. The old processes are isolated until they have ended, so their shutdown writes nothing. */
+    private static void restartInstances(SystemCopy copy, List<Instance> instances) throws IOException, InterruptedException {
+        instances.forEach(instance -> copy.getProxies().setListening(instance.name(), false));
+        copy.getProcesses().stopInstances(instances);
+        copy.getProcesses().awaitClosedPorts(instances);
+        copy.getRegistry().getIsolation().endIsolation();
+        copy.beginRun();
+        try {
+            copy.getProcesses().startInstances(instances, false, instance -> copy.getProxies().setListening(instance.name(), true));
+        } finally {
+            copy.endRun();
+        }
+    }
+
+    private synchronized boolean needsRestart(RecoveryKey key) {
+        return restartKeys.contains(key);
+    }
+
+    private synchronized void recordResume(SystemCopy copy, RecoveryKey key) {
+        resumeNanosByCopy.computeIfAbsent(copy, unused -> new HashMap<>()).put(key, System.nanoTime());
+    }
+
+    private static boolean hasExited(SystemCopy copy, Instance instance) {
+        return instance.service().start() != null
+                && !copy.getProcesses().isRunning(instance)
+                && !ReadinessCheck.acceptsConnections(instance);
+    }
+
+    private static List<Instance> listDisconnectedInstances(SystemCopy copy) {
+        Set<String> names = copy.getRegistry().getIsolation().listDisconnectedInstances();
+        return copy.getDeployment().instances().stream()
+                .filter(instance -> names.contains(instance.name()))
+                .toList();
+    }
+}
