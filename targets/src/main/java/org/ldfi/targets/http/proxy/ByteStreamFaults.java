@@ -26,6 +26,10 @@ final class ByteStreamFaults extends ConnectionFaults {
             Pattern.compile("update|insert|delete|merge|.*del|unlink|.rem.*|setnx");
     /** The Redis commands that may wait for a later event. */
     private static final Pattern BLOCKING_COMMAND = Pattern.compile("b.*(pop|move).*|xread.*|wait.*");
+    /** The Redis commands, and MySQL's COM_BINLOG_DUMP and COM_BINLOG_DUMP_GTID, whose reply is an endless stream of changes. */
+    private static final Pattern STREAMING_COMMAND = Pattern.compile(
+            "(?is)\\*[0-9]\r\n\\S+\r\n(?:p?sync|monitor)\r\n|...\0[\\x12\\x1e]");
+
     /** The parts of one reply follow each other sooner, so later bytes in an unknown protocol are a push. */
     private static final long REPLY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -53,6 +57,7 @@ final class ByteStreamFaults extends ConnectionFaults {
     private boolean isExcluded;
 
     private boolean hasCommand;
+    private boolean isStreaming;
     /** Whether the caller has sent only session commands, whose replies are no attempts. */
     private boolean isInHandshake = true;
 
@@ -113,7 +118,10 @@ final class ByteStreamFaults extends ConnectionFaults {
             if (poolCommand != null && !readPoolCommand(run, poolCommand)) {
                 return startIndex;
             }
-            if (command != null) {
+            if (isStreaming && command != null && command.name().equals("replconf")) {
+                // A replica reports its offset every second, and awaits no reply.
+                command = null;
+            } else if (command != null) {
                 isInHandshake = false;
             } else if (isInHandshake && run == null && !instance.registry.hasServedRequest()) {
                 // Without requests, the handshake may never end, and a poll with such a command must still be learned.
@@ -166,6 +174,7 @@ final class ByteStreamFaults extends ConnectionFaults {
                 && (attempt != null
                         || (hasAttemptInTransaction && !command.name().equals("begin")));
         hasCommand = true;
+        isStreaming |= (framer.getDialect() == Dialect.REDIS || framer.getDialect() == Dialect.MYSQL) && STREAMING_COMMAND.matcher(command.sample()).lookingAt();
         isPoll = instance.route.naming().getTraffic().isBackground(content);
         hasRandomId = instance.route.naming().getTraffic().findTemplateText(content) != null;
         if (!isPoll) {
@@ -234,7 +243,7 @@ final class ByteStreamFaults extends ConnectionFaults {
             return null;
         }
         boolean hasRunId = containsRunId(sample, run);
-        if (command == null ? isOpaque() : command.name().equals(CommandNames.UNKNOWN)) {
+        if (command == null ? isOpaque() || isStreaming : command.name().equals(CommandNames.UNKNOWN)) {
             boolean isHandshake = framer.getDialect() == Dialect.TLS && !hasCommand;
             boolean isRestOfMessage = command == null
                     && attemptRun != null

@@ -7,11 +7,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the messages that Redis and PostgreSQL send without a command: those of a subscription, and notifications. It also counts the
+ * Finds the messages that Redis and PostgreSQL send without a command: those of a subscription, notifications and replicated changes. It also counts the
  * replies that are pending.
  */
 final class PushFramer extends MessageFramer {
     private static final int POSTGRES_HEADER_BYTES = 5;
+
+    /** XLogData starts with its type, two log positions and the time. */
+    private static final int XLOG_HEADER_BYTES = 1 + 3 * Long.BYTES;
     /** A line of RESP that gives the length of a string, or the number of elements of an aggregate. */
     private static final Pattern RESP_LENGTH = Pattern.compile("([$!=*~>%|])([0-9]{1,10})\r\n");
     /** In RESP3, the confirmation of a subscription has the type of a push too. */
@@ -30,6 +33,7 @@ final class PushFramer extends MessageFramer {
     private int pendingReplyCount;
     private boolean mayOmitReplies;
     private boolean hasSubscribed;
+    private boolean isReplicating;
 
     PushFramer(boolean isPostgres) {
         this.isPostgres = isPostgres;
@@ -71,6 +75,11 @@ final class PushFramer extends MessageFramer {
 
     private @Nullable String parsePush(String text) {
         if (isPostgres) {
+            if (isReplicating && text.startsWith("d") && text.startsWith("w", POSTGRES_HEADER_BYTES)) {
+                return text.substring(Math.min(text.length(), POSTGRES_HEADER_BYTES + XLOG_HEADER_BYTES));
+            }
+            // Only replication uses CopyBothResponse.
+            isReplicating = text.startsWith("W") || (isReplicating && !text.startsWith("Z"));
             // A NotificationResponse starts with the id of the notifying process.
             return text.startsWith("A")
                     ? text.substring(Math.min(text.length(), POSTGRES_HEADER_BYTES + Integer.BYTES))

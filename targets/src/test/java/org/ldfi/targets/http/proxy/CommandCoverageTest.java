@@ -42,6 +42,41 @@ class CommandCoverageTest {
     }
 
     @Test
+    void replicatedPostgresChangeIsAnAttemptAndAKeepaliveIsNone() throws Exception {
+        passCommand(CommandNamesTest.POSTGRES_STARTUP, READY);
+        passCommand(formatPostgres('Q', "START_REPLICATION SLOT s LOGICAL 0/0\0"), formatPostgres('W', "\0\0\0"));
+        fixture.beginRun();
+
+        passText(handler, caller, formatPostgres('d', "k" + "\0".repeat(17)));
+        passText(handler, caller, formatPostgres('d', "w" + "\0".repeat(24) + "INSERT"));
+
+        assertAttempts("receive@1");
+    }
+
+    @Test
+    void replicatedRedisChangeIsAnAttemptAndItsAcknowledgementIsNone() throws Exception {
+        passCommand(formatResp("PSYNC", "?", "-1"), "+CONTINUE\r\n");
+        fixture.beginRun();
+
+        passText(handler, caller, formatResp("SET", "k", "v"));
+        passText(caller, handler, formatResp("REPLCONF", "ACK", "27"));
+
+        assertAttempts("receive@1");
+    }
+
+    @Test
+    void mysqlBinlogEventIsAnAttempt() throws Exception {
+        passText(handler, caller, formatMysql(0, "\n8.0.0\0"));
+        passCommand(formatMysql(1, "\0".repeat(8)), formatMysql(2, "\0"));
+        passCommand(formatMysql(0, "\22binlog"), formatMysql(1, "\0rotate"));
+        fixture.beginRun();
+
+        passText(handler, caller, formatMysql(2, "\0write rows"));
+
+        assertAttempts("receive@1");
+    }
+
+    @Test
     void sessionStatementHidesNoLaterStatement() throws Exception {
         beginPostgresRun();
         for (String query : List.of(
