@@ -1,12 +1,12 @@
 package org.ldfi.targets.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -40,9 +40,10 @@ class CommandCampaignIT {
         runLdfi("replay", output, findingId).assertExitCode(ExitCode.OK);
     }
 
-    @Test
-    void pollWithAShortRandomIdLetsACorrectSystemPass() throws IOException {
-        runCampaign("token").assertExitCode(ExitCode.OK);
+    @ParameterizedTest
+    @ValueSource(strings = {"token", "cursor"})
+    void pollWithAChangingValueLetsACorrectSystemPass(String variant) throws IOException {
+        runCampaign(variant).assertExitCode(ExitCode.OK);
     }
 
     private CommandResult runCampaign(String variant) throws IOException {

@@ -1,5 +1,4 @@
 """An HTTP service that sends commands to Redis. Its argument names the variant."""
-import itertools
 import os
 import random
 import socket
@@ -11,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 VARIANT = sys.argv[1]
 POLL_PERIOD_SECONDS = 0.9
-request_indexes = itertools.count()
+served_paths: list[str] = []
 
 
 def send_command(*arguments: str) -> bool:
@@ -31,18 +30,20 @@ def send_polls() -> None:
         time.sleep(POLL_PERIOD_SECONDS)
         if VARIANT == "polled":
             send_command("GET", "flags")
+        elif VARIANT == "cursor":
+            send_command("XREAD", "STREAMS", "events", str(len(served_paths)))
         elif VARIANT == "token":
             send_command("SET", "leader", "".join(random.choices(string.ascii_lowercase, k=8)))
 
 
 def serve_page() -> bool:
-    """Returns whether the request has succeeded. Only the variant `token` tolerates the failure of every command."""
+    """Returns whether the request has succeeded. The variants `token` and `cursor` tolerate every failure."""
     if VARIANT == "ping":
         return send_command("PING")
     if VARIANT == "polled":
         return send_command("GET", "flags")
     if VARIANT == "race":
-        keys = sorted(["account:1", "account:2"], reverse=next(request_indexes) % 2 == 1)
+        keys = sorted(["account:1", "account:2"], reverse=len(served_paths) % 2 == 1)
         return {key: send_command("INCR", key) for key in keys}["account:2"]
     send_command("GET", "banner")
     return True
@@ -50,6 +51,7 @@ def serve_page() -> bool:
 
 class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
+        served_paths.append(self.path)
         self.send_response(200 if serve_page() else 500)
         self.send_header("Content-Length", "0")
         self.end_headers()

@@ -141,6 +141,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         CallNaming naming = instance.route.naming();
         TrafficProfile traffic = naming.getTraffic();
         boolean isIgnored = naming.isIgnored(content.text());
+        if (!isIgnored && !isWorkOfRun && mayBeCaused && instance.registry.detectCursor(content, traffic)) {
+            traffic.markVarying(content);
+        }
         String pollText = isIgnored || isWorkOfRun ? null : traffic.findBackgroundText(content);
         if (run == null) {
             instance.registry.recordIdleArrival(pollText == null ? content.text() : pollText, traffic);

@@ -54,6 +54,7 @@ public final class RunRegistry {
     private final Map<String, LongSummaryStatistics> idleTimesByText = new HashMap<>();
 
     private Map<String, ExemptMessages> latestExemptMessages = Map.of();
+    private CursorPolls cursorPolls = new CursorPolls();
     private @Nullable Run exclusiveRun;
     private long outsideCommandCount;
     private boolean hasServedRequest;
@@ -187,6 +188,7 @@ public final class RunRegistry {
         hasServedRequest = false;
         hasServedFaults = false;
         idleTimesByText.clear();
+        cursorPolls = new CursorPolls();
     }
 
     /** Returns the exempt messages of the exclusive run that was removed last, by their text. */
@@ -201,6 +203,16 @@ public final class RunRegistry {
             times.accept(System.nanoTime());
             traffic.learnPeriod(text, times);
         }
+    }
+
+    /** Records a message without a run's id, and returns whether it proves to be a poll with a cursor. A retry after a fault could pass for one. */
+    synchronized boolean detectCursor(MessageContent content, TrafficProfile traffic) {
+        if (traffic.isConstantPoll(content)) {
+            cursorPolls.recordIdleContent(content);
+            return false;
+        }
+        return !hasServedFaults
+                && cursorPolls.recordOtherContent(content.text(), System.nanoTime(), traffic.getPeriod(content.text(), true));
     }
 
     synchronized boolean hasServedRequest() {

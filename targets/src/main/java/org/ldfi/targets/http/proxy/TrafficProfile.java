@@ -44,7 +44,7 @@ public final class TrafficProfile {
     /** Whether the trace context of some call has not identified its enclosing attempt. */
     volatile boolean hasUnknownCaller;
 
-    /** {@code changeListener} receives the name of each call that starts or stops counting as standing. It must not block. */
+    /** {@code changeListener} receives the name of each call that starts or stops counting as standing, or proves to have a cursor. It must not block. */
     public TrafficProfile(Consumer<String> changeListener) {
         this.changeListener = changeListener;
     }
@@ -107,6 +107,17 @@ public final class TrafficProfile {
                 .map(template -> content.callName() + " " + template.words())
                 .findFirst()
                 .orElse(null);
+    }
+
+    boolean isConstantPoll(MessageContent content) {
+        return repeatedContents.contains(content);
+    }
+
+    /** Records that the values of the poll {@code content} vary once a system has served requests. */
+    void markVarying(MessageContent content) {
+        if (varyingTexts.add(content.text())) {
+            changeListener.accept(content.callName());
+        }
     }
 
     /** Returns whether all of {@code commands} have proved to be background traffic. */

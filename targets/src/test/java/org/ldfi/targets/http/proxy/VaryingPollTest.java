@@ -124,6 +124,20 @@ class VaryingPollTest {
     }
 
     @Test
+    void otherValuesAreACursorOnlyIfTheIdleValueStops() {
+        CursorPolls polls = new CursorPolls();
+        MessageContent idle = MessageContent.ofValues("cache.0.tcp.get", "GET user:1");
+        Duration period = Duration.ofNanos(10);
+        for (long nanos = 0; nanos <= 50; nanos += 10) {
+            polls.recordIdleContent(idle);
+            assertThat(polls.recordOtherContent(idle.text(), nanos, period)).isFalse();
+        }
+
+        assertThat(polls.recordOtherContent(idle.text(), 60, period)).isFalse();
+        assertThat(polls.recordOtherContent(idle.text(), 70, period)).isTrue();
+    }
+
+    @Test
     void bodyWithAShortIdIsAGapOnlyIfItsWordsDiffer() {
         BackgroundBodies bodies = fixture.traffic.bodies;
         bodies.addBody("flags.get", "theme=light&id=zyxwvuts", false);
