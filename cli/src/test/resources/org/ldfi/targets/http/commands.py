@@ -6,6 +6,7 @@ import string
 import sys
 import threading
 import time
+import uuid
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 VARIANT = sys.argv[1]
@@ -43,8 +44,8 @@ def serve_page() -> bool:
     if VARIANT == "polled":
         return send_command("GET", "flags")
     if VARIANT == "race":
-        keys = sorted(["account:1", "account:2"], reverse=len(served_paths) % 2 == 1)
-        return {key: send_command("INCR", key) for key in keys}["account:2"]
+        keys = sorted([1, 2], reverse=len(served_paths) % 2 == 1)
+        return {key: send_command("INCR", f"order:{uuid.UUID(int=len(served_paths))}:{key}") for key in keys}[2]
     send_command("GET", "banner")
     return True
 

@@ -29,11 +29,20 @@ final class RequestFields {
 
     private static final Pattern WORD = Pattern.compile("[\\w-]+");
 
+    private static final Pattern COMMAND_ARGUMENT = Pattern.compile("header-value[0-9]+");
+
     /** These depend on the replica and on the length of other fields. */
     private static final Set<String> DERIVED_HEADERS = Set.of("host", "content-length");
 
     /** The names and keys of the fields that had no value in common in two runs. A counter repeats its values after a restart. */
     private final Set<List<String>> generatedFields = new HashSet<>();
+
+    /** The headers of a command are its arguments, in which a key may hold the run's id. */
+    static Map<String, String> extractFields(Message message) {
+        Map<String, String> fields = extractFields(message.target(), message.headers(), message.body().toByteArray());
+        fields.replaceAll((key, value) -> COMMAND_ARGUMENT.matcher(key).matches() ? VaryingText.maskText(value) : value);
+        return fields;
+    }
 
     /** Returns the values of a request by their keys. */
     static Map<String, String> extractFields(String target, Iterable<Map.Entry<String, String>> headers, byte[] body) {
@@ -79,9 +88,9 @@ final class RequestFields {
                 .min(preference);
     }
 
-    /** Returns whether HTTP defines the field {@code key} as a part of what a call asks for. */
+    /** Returns whether its protocol defines the field {@code key} as a part of what a call asks for. */
     static boolean selectsData(String key) {
-        return !key.startsWith("header-") || key.equals("header-range") || key.equals("header-content-range");
+        return !key.startsWith("header-") || COMMAND_ARGUMENT.matcher(key).matches() || key.equals("header-range") || key.equals("header-content-range");
     }
 
     static boolean isReordered(List<String> values, List<String> otherValues) {
@@ -97,10 +106,7 @@ final class RequestFields {
                 .map(Call::message)
                 .map(message -> message == null
                         ? Map.<String, String>of()
-                        : extractFields(
-                                message.target(),
-                                message.headers(),
-                                message.body().toByteArray()))
+                        : extractFields(message))
                 .toList();
     }
 

@@ -1,5 +1,8 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.proxy.Message;
+import java.util.function.Supplier;
+import java.util.Map;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Arrays;
 import java.util.List;
@@ -118,11 +121,20 @@ final class ServiceNaming implements CallNaming {
 
     @Override
     public String formatCallName(HttpRequest request, byte[] body) {
-        String name = formatCallName(request.method().name(), request.uri(), body);
+        return appendFields(formatCallName(request.method().name(), request.uri(), body), () -> RequestFields.extractFields(request.uri(), request.headers(), body));
+    }
+
+    @Override
+    public String formatCommandName(String name, Message command) {
+        return appendFields(formatCommandName(name, command.body().toByteArray()), () -> RequestFields.extractFields(command));
+    }
+
+    private String appendFields(String baseName, Supplier<Map<String, String>> fields) {
+        String name = baseName;
         for (String key = names.findFieldKey(name); key != null; key = names.findFieldKey(name)) {
             name = names.applyMasks(name
                     + RequestFields.formatSuffix(
-                            key, RequestFields.extractFields(request.uri(), request.headers(), body)));
+                            key, fields.get()));
         }
         return name;
     }

@@ -32,7 +32,7 @@ public record MessageContent(String callName, String text, String detail) {
     private static final Pattern VALUE = Pattern.compile("(?<![\\w.-])(?=[\\w.-]*[0-9])-?\\w[\\w.:-]*+");
 
     /** A key, a literal or a binary parameter. */
-    private static final Pattern ARGUMENT = Pattern.compile("[^\\r\\n ,()'\"=]+");
+    private static final Pattern ARGUMENT = Pattern.compile("[^\0\\r\\n ,()'\"=]+");
 
     private static final int MAX_VALUE_COUNT = 128;
 
