@@ -26,7 +26,7 @@ class CommandCampaignIT {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"ping, ping@1", "polled, get.polled@1", "race, incr.-header-value"})
+    @CsvSource({"ping, ping@1", "polled, get.polled@1", "pipeline, incr@1", "race, incr.-header-value"})
     void defectIsFoundAndReplays(String variant, String expectedName) throws IOException {
         runCampaign(variant).assertExitCode(ExitCode.FINDINGS);
 

@@ -1,4 +1,5 @@
 """An HTTP service that sends commands to Redis. Its argument names the variant."""
+import contextlib
 import os
 import random
 import socket
@@ -26,6 +27,17 @@ def send_command(*arguments: str) -> bool:
         return False
 
 
+def count_pipeline_replies() -> int:
+    host, port = os.environ["CACHE_0_ADDRESS"].split(":")
+    reply_count = 0
+    with contextlib.suppress(OSError), socket.create_connection((host, int(port))) as connection:
+        connection.sendall(b"*2\r\n$4\r\nDECR\r\n$5\r\nstock\r\n*2\r\n$4\r\nINCR\r\n$4\r\nsold\r\n")
+        replies = connection.makefile("rb")
+        while reply_count < 2 and replies.readline():
+            reply_count += 1
+    return reply_count
+
+
 def send_polls() -> None:
     while True:
         time.sleep(POLL_PERIOD_SECONDS)
@@ -43,6 +55,8 @@ def serve_page() -> bool:
         return send_command("PING")
     if VARIANT == "polled":
         return send_command("GET", "flags")
+    if VARIANT == "pipeline":
+        return count_pipeline_replies() != 1
     if VARIANT == "race":
         keys = sorted([1, 2], reverse=len(served_paths) % 2 == 1)
         return {key: send_command("INCR", f"order:{uuid.UUID(int=len(served_paths))}:{key}") for key in keys}[2]

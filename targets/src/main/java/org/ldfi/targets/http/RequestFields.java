@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.proxy.Message;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Comparator;
