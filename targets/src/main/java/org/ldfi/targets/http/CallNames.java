@@ -432,7 +432,7 @@ final class CallNames {
                     calls.stream().map(Call::getRequestBody).toList(),
                     others.stream().map(Call::getRequestBody).toList())) {
                 addName(namesByBody, name);
-            } else if (!COMMAND_NAME.matcher(name).matches()) {
+            } else {
                 fields.findSwappedKey(name, calls, others).ifPresent(key -> {
                     if (RequestFields.selectsData(key) || hasOverlap(calls) || hasOverlap(others)) {
                         addFieldKey(name, key);
