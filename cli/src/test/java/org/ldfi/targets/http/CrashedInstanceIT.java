@@ -48,6 +48,11 @@ class CrashedInstanceIT {
         runCampaign(variant, fault, "CACHE_0_UPSTREAM_ADDRESS").assertExitCode(ExitCode.OK);
     }
 
+    @Test
+    void instanceWithOnlyAnIdleConnectionOffersACrash() throws IOException {
+        runCampaign("idle", "crash:cache.0", "CACHE_0_UPSTREAM_ADDRESS").assertExitCode(ExitCode.FINDINGS);
+    }
+
     private CommandResult runCampaign(String variant, String fault, String checkAddressVariable) throws IOException {
         Path file = Files.writeString(
                 Files.createDirectories(directory.resolve("system")).resolve("services.yaml"),

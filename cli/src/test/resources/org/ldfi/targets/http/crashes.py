@@ -101,11 +101,11 @@ class Handler(BaseHTTPRequestHandler):
 
 
 if ROLE == "check":
-    if read_last_value(send_command("EXISTS", os.environ["LDFI_RUN_ID"])) == "0":
+    if VARIANT != "idle" and read_last_value(send_command("EXISTS", os.environ["LDFI_RUN_ID"])) == "0":
         print("the order is missing")
         sys.exit(1)
     sys.exit(0)
-if ROLE == "worker" and VARIANT in ("event", "failover"):
+if ROLE == "worker" and VARIANT in ("event", "failover", "idle"):
     events = send_command("SUBSCRIBE", "orders")
     read_last_value(events)
     threading.Thread(target=consume_events, args=[events], daemon=True).start()

@@ -95,6 +95,10 @@ public final class RunRegistry {
     public Run beginRun(RunPlan plan, String runId) {
         if (plan.isExclusive()) {
             awaitReconnection();
+            // A crash closes an idle connection too, which its caller may not survive.
+            instances.stream()
+                    .filter(instance -> instance.standingConnections.hasOpenConnection())
+                    .forEach(instance -> instance.route.naming().recordBypass("", ""));
         }
         Run run = new Run(plan, runId);
         synchronized (this) {

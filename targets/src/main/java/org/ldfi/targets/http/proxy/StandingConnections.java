@@ -77,6 +77,10 @@ final class StandingConnections {
         return handshake;
     }
 
+    synchronized boolean hasOpenConnection() {
+        return openCount > 0;
+    }
+
     private static long computeQuietEndNanos() {
         return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(QUIET_MS);
     }
