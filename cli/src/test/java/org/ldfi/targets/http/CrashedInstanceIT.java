@@ -35,7 +35,10 @@ class CrashedInstanceIT {
         runCampaign(variant, fault, checkAddressVariable).assertExitCode(ExitCode.FINDINGS);
 
         Path output = directory.resolve("out");
-        assertThat(runLdfi("fault-sets", output).out().lines()).singleElement().asString().startsWith(fault);
+        assertThat(runLdfi("fault-sets", output).out().lines())
+                .singleElement()
+                .asString()
+                .startsWith(fault);
         assertThat(runLdfi("show", output).out()).contains("the order is missing");
         String findingId =
                 CampaignDirectory.open(output).readResult().findings().get(0).id();
@@ -68,6 +71,14 @@ class CrashedInstanceIT {
                 request: {service: front, path: '/orders?id=${run_id}'}
                 expect: {command: 'CACHE_0_ADDRESS=$%3$s python3 -S %1$s check %2$s'}
                 """.formatted(PROGRAM, variant, checkAddressVariable));
-        return runLdfi("run", "--services", file, "--max-faults=1", "--include=" + fault, "--max-duration=4m", "--output", directory.resolve("out"));
+        return runLdfi(
+                "run",
+                "--services",
+                file,
+                "--max-faults=1",
+                "--include=" + fault,
+                "--max-duration=4m",
+                "--output",
+                directory.resolve("out"));
     }
 }

@@ -1,13 +1,12 @@
 package org.ldfi.targets.http;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,14 +69,18 @@ final class CallerProcesses {
             if (!callers.isEmpty()) {
                 return callers.contains(instance);
             }
-            // A process of the system's own start command that has no port is a child of a server, or a separate consumer.
+            // A process of the system's own start command that has no port is a child of a server, or a separate
+            // consumer.
             List<ProcessHandle> servers = findServers().entrySet().stream()
                     .filter(entry -> entry.getValue().contains(instance))
                     .map(Map.Entry::getKey)
                     .toList();
-            return servers.isEmpty() || processesByInstance.values().stream().allMatch(other -> Collections.disjoint(getOpenSockets(other), callerSockets))
+            return servers.isEmpty()
+                            || processesByInstance.values().stream()
+                                    .allMatch(other -> Collections.disjoint(getOpenSockets(other), callerSockets))
                     ? null
-                    : !Collections.disjoint(listOpenSockets(servers.stream().flatMap(ProcessHandle::descendants)), callerSockets);
+                    : !Collections.disjoint(
+                            listOpenSockets(servers.stream().flatMap(ProcessHandle::descendants)), callerSockets);
         } catch (IOException e) {
             return null;
         }

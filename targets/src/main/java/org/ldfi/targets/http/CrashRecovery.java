@@ -41,7 +41,9 @@ final class CrashRecovery {
                 .filter(instance -> hasExited(copy, instance)
                         || (needsRestart(key) && copy.getProcesses().isRunning(instance)))
                 .toList();
-        List<Instance> resumed = instances.stream().filter(instance -> !restarted.contains(instance)).toList();
+        List<Instance> resumed = instances.stream()
+                .filter(instance -> !restarted.contains(instance))
+                .toList();
         if (resumed.stream().anyMatch(copy.getProcesses()::isRunning)) {
             recordResume(copy, key);
         }
@@ -72,14 +74,17 @@ final class CrashRecovery {
     }
 
     /** All other state stays. The old processes are isolated until they have ended, so their shutdown writes nothing. */
-    private static void restartInstances(SystemCopy copy, List<Instance> instances) throws IOException, InterruptedException {
+    private static void restartInstances(SystemCopy copy, List<Instance> instances)
+            throws IOException, InterruptedException {
         instances.forEach(instance -> copy.getProxies().setListening(instance.name(), false));
         copy.getProcesses().stopInstances(instances);
         copy.getProcesses().awaitClosedPorts(instances);
         copy.getRegistry().getIsolation().endIsolation();
         copy.beginRun();
         try {
-            copy.getProcesses().startInstances(instances, false, instance -> copy.getProxies().setListening(instance.name(), true));
+            copy.getProcesses()
+                    .startInstances(
+                            instances, false, instance -> copy.getProxies().setListening(instance.name(), true));
         } finally {
             copy.endRun();
         }

@@ -1,6 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.proxy.Message;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.ldfi.targets.http.proxy.Message;
 import org.ldfi.targets.http.proxy.Secrets;
 
 /**
@@ -40,8 +40,10 @@ final class RequestFields {
 
     /** The headers of a command are its arguments, in which a key may hold the run's id. */
     static Map<String, String> extractFields(Message message) {
-        Map<String, String> fields = extractFields(message.target(), message.headers(), message.body().toByteArray());
-        fields.replaceAll((key, value) -> COMMAND_ARGUMENT.matcher(key).matches() ? VaryingText.maskText(value) : value);
+        Map<String, String> fields = extractFields(
+                message.target(), message.headers(), message.body().toByteArray());
+        fields.replaceAll(
+                (key, value) -> COMMAND_ARGUMENT.matcher(key).matches() ? VaryingText.maskText(value) : value);
         return fields;
     }
 
@@ -91,7 +93,10 @@ final class RequestFields {
 
     /** Returns whether its protocol defines the field {@code key} as a part of what a call asks for. */
     static boolean selectsData(String key) {
-        return !key.startsWith("header-") || COMMAND_ARGUMENT.matcher(key).matches() || key.equals("header-range") || key.equals("header-content-range");
+        return !key.startsWith("header-")
+                || COMMAND_ARGUMENT.matcher(key).matches()
+                || key.equals("header-range")
+                || key.equals("header-content-range");
     }
 
     static boolean isReordered(List<String> values, List<String> otherValues) {
@@ -105,9 +110,7 @@ final class RequestFields {
     private static List<Map<String, String>> listFields(List<Call> calls) {
         return calls.stream()
                 .map(Call::message)
-                .map(message -> message == null
-                        ? Map.<String, String>of()
-                        : extractFields(message))
+                .map(message -> message == null ? Map.<String, String>of() : extractFields(message))
                 .toList();
     }
 

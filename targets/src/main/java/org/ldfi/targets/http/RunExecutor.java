@@ -1,7 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.CrashRecovery.RecoveryKey;
-import org.ldfi.targets.http.Deployment.Instance;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -21,6 +19,8 @@ import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CheckRunner.Check;
 import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.CrashRecovery.RecoveryKey;
+import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.StepClient.Response;
 import org.ldfi.targets.http.proxy.CallRecord;
@@ -144,7 +144,8 @@ final class RunExecutor {
             // A client that resends its commands after the recovery of a TCP service would race with the check.
             registry.removeRunWithoutTcpRecovery(run);
             if (CrashRecovery.removeExitedProcesses(copy) || checks.usesTcpProxy()) {
-                boolean awaitsReconnection = !registry.getIsolation().listDisconnectedInstances().isEmpty();
+                boolean awaitsReconnection =
+                        !registry.getIsolation().listDisconnectedInstances().isEmpty();
                 resendingInstances = endFaults(copy, run, new RecoveryKey(experiment, false));
                 if (awaitsReconnection) {
                     registry.awaitReconnection();
@@ -187,9 +188,14 @@ final class RunExecutor {
         }
         if (failure == null ? !resendingInstances.isEmpty() : faults.size() == 0) {
             crashRecovery.requireRestarts(copy);
-            resendingInstances.forEach(instance -> trial.bed().names.traffic.addGap(
-                    "expect.command passed only after the crashed " + instance.name() + " could resend its blocked commands,"
-                    + " which a real crash loses. Give that service a 'start' command of its own that stays in the foreground"));
+            resendingInstances.forEach(
+                    instance -> trial.bed()
+                            .names
+                            .traffic
+                            .addGap(
+                                    "expect.command passed only after the crashed " + instance.name()
+                                            + " could resend its blocked commands,"
+                                            + " which a real crash loses. Give that service a 'start' command of its own that stays in the foreground"));
         }
         copy.setPassedCheck(failure == null ? runCheck : null);
         RunRecord record = transcript.record();
@@ -208,7 +214,8 @@ final class RunExecutor {
     }
 
     /** Ends the faults that outlast {@code run}. Returns the crashed instances that may now resend what the proxies have blocked. */
-    private List<Instance> endFaults(SystemCopy copy, Run run, RecoveryKey key) throws IOException, InterruptedException {
+    private List<Instance> endFaults(SystemCopy copy, Run run, RecoveryKey key)
+            throws IOException, InterruptedException {
         copy.getRegistry().restoreTcpServices(run);
         boolean hasBlockedBytes = copy.getRegistry().getIsolation().hasBlockedBytes(run);
         List<Instance> resumed = crashRecovery.recoverInstances(copy, key);

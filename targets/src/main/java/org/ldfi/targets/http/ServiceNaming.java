@@ -1,19 +1,19 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.proxy.Message;
-import java.util.function.Supplier;
-import java.util.Map;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.ServicesFile.ProxyRules;
 import org.ldfi.targets.http.proxy.CallNaming;
+import org.ldfi.targets.http.proxy.Message;
 import org.ldfi.targets.http.proxy.Secrets;
 import org.ldfi.targets.http.proxy.TrafficProfile;
 
@@ -121,20 +121,21 @@ final class ServiceNaming implements CallNaming {
 
     @Override
     public String formatCallName(HttpRequest request, byte[] body) {
-        return appendFields(formatCallName(request.method().name(), request.uri(), body), () -> RequestFields.extractFields(request.uri(), request.headers(), body));
+        return appendFields(
+                formatCallName(request.method().name(), request.uri(), body),
+                () -> RequestFields.extractFields(request.uri(), request.headers(), body));
     }
 
     @Override
     public String formatCommandName(String name, Message command) {
-        return appendFields(formatCommandName(name, command.body().toByteArray()), () -> RequestFields.extractFields(command));
+        return appendFields(
+                formatCommandName(name, command.body().toByteArray()), () -> RequestFields.extractFields(command));
     }
 
     private String appendFields(String baseName, Supplier<Map<String, String>> fields) {
         String name = baseName;
         for (String key = names.findFieldKey(name); key != null; key = names.findFieldKey(name)) {
-            name = names.applyMasks(name
-                    + RequestFields.formatSuffix(
-                            key, fields.get()));
+            name = names.applyMasks(name + RequestFields.formatSuffix(key, fields.get()));
         }
         return name;
     }
@@ -154,7 +155,8 @@ final class ServiceNaming implements CallNaming {
     private String formatBaseName(String method, String target) {
         PathGlob route = findGlob(routes, target);
         String path = route == null
-                ? VaryingText.maskText(CredentialDigests.replaceCredentials(UUID_PARAMETER.matcher(target).replaceAll("")))
+                ? VaryingText.maskText(CredentialDigests.replaceCredentials(
+                        UUID_PARAMETER.matcher(target).replaceAll("")))
                 : route.text();
         String callName = SEPARATORS
                 .matcher(instance.service().name() + "/" + method.toLowerCase(Locale.ROOT) + "/" + path)

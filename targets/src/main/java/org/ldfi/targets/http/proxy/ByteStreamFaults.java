@@ -27,8 +27,8 @@ final class ByteStreamFaults extends ConnectionFaults {
     /** The Redis commands that may wait for a later event. */
     private static final Pattern BLOCKING_COMMAND = Pattern.compile("b.*(pop|move).*|xread.*|wait.*");
     /** The Redis commands, and MySQL's COM_BINLOG_DUMP and COM_BINLOG_DUMP_GTID, whose reply is an endless stream of changes. */
-    private static final Pattern STREAMING_COMMAND = Pattern.compile(
-            "(?is)\\*[0-9]\r\n\\S+\r\n(?:p?sync|monitor)\r\n|...\0[\\x12\\x1e]");
+    private static final Pattern STREAMING_COMMAND =
+            Pattern.compile("(?is)\\*[0-9]\r\n\\S+\r\n(?:p?sync|monitor)\r\n|...\0[\\x12\\x1e]");
 
     /** The parts of one reply follow each other sooner, so later bytes in an unknown protocol are a push. */
     private static final long REPLY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -174,7 +174,8 @@ final class ByteStreamFaults extends ConnectionFaults {
                 && (attempt != null
                         || (hasAttemptInTransaction && !command.name().equals("begin")));
         hasCommand = true;
-        isStreaming |= (framer.getDialect() == Dialect.REDIS || framer.getDialect() == Dialect.MYSQL) && STREAMING_COMMAND.matcher(command.sample()).lookingAt();
+        isStreaming |= (framer.getDialect() == Dialect.REDIS || framer.getDialect() == Dialect.MYSQL)
+                && STREAMING_COMMAND.matcher(command.sample()).lookingAt();
         isPoll = instance.route.naming().getTraffic().isBackground(content);
         hasRandomId = instance.route.naming().getTraffic().findTemplateText(content) != null;
         if (!isPoll) {
@@ -189,7 +190,11 @@ final class ByteStreamFaults extends ConnectionFaults {
 
     private void awaitReply(@Nullable Attempt attempt) {
         if (attempt != null) {
-            if (isReadingCaller() && pushFramer != null && !isOpaque() && hasFault(attempt) && awaitingAttempts.stream().noneMatch(ByteStreamFaults::hasFault)) {
+            if (isReadingCaller()
+                    && pushFramer != null
+                    && !isOpaque()
+                    && hasFault(attempt)
+                    && awaitingAttempts.stream().noneMatch(ByteStreamFaults::hasFault)) {
                 earlierReplyCount = pushFramer.getPendingReplyCount();
             }
             attemptRun = attempt.run;
@@ -203,7 +208,9 @@ final class ByteStreamFaults extends ConnectionFaults {
 
     private int readEarlierReplies(ByteBuf bytes, @Nullable Run run) {
         PushFramer replies = Objects.requireNonNull(pushFramer);
-        for (int startIndex = 0; earlierReplyCount > 0 && replies.readMessage(bytes); startIndex = bytes.readerIndex()) {
+        for (int startIndex = 0;
+                earlierReplyCount > 0 && replies.readMessage(bytes);
+                startIndex = bytes.readerIndex()) {
             int pendingCount = replies.getPendingReplyCount();
             if (!readPush(replies, run)) {
                 earlierReplyCount = 0;

@@ -1,9 +1,9 @@
 package org.ldfi.targets.http.proxy;
 
-import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
@@ -62,7 +62,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         if (crashedCaller != null && isFromCaller) {
             instance.registry.getIsolation().recordBlockedBytes(crashedCaller);
         }
-        if (isEnding || instance.isDown() || (isFromCaller ? dropsCallerBytes : isSilenced && !awaitsEarlierReply(run))) {
+        if (isEnding
+                || instance.isDown()
+                || (isFromCaller ? dropsCallerBytes : isSilenced && !awaitsEarlierReply(run))) {
             return 0;
         }
         return isSilenced && isFromCaller ? bytes.readableBytes() : readBytes(bytes.slice(), isFromCaller, run);
@@ -186,10 +188,10 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     private @Nullable Attempt recordCommand(Run run, String callName, MessageContent content) {
         CallNaming naming = instance.route.naming();
         // An instance that is down from the start gets work only through a delivery.
-        Set<String> crashedInstances = isReadingCaller ? run.listCrashedInstances() : instance.registry.getIsolation().listCrashedInstances();
-        crashedInstances.stream()
-                .filter(unknownInstances::contains)
-                .forEach(naming.getTraffic()::recordUnknownSender);
+        Set<String> crashedInstances = isReadingCaller
+                ? run.listCrashedInstances()
+                : instance.registry.getIsolation().listCrashedInstances();
+        crashedInstances.stream().filter(unknownInstances::contains).forEach(naming.getTraffic()::recordUnknownSender);
         Message command = Message.ofCommand(content);
         return run.recordCommand(instance.route.instance(), naming.formatCommandName(callName, command), command);
     }

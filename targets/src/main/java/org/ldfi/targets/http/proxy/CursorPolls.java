@@ -18,7 +18,9 @@ final class CursorPolls {
     private final Map<String, Map<MessageContent, Long>> successorNanosByText = new HashMap<>();
 
     void recordIdleContent(MessageContent content) {
-        successorNanosByText.computeIfAbsent(content.text(), text -> new HashMap<>()).put(content, NOT_FOLLOWED);
+        successorNanosByText
+                .computeIfAbsent(content.text(), text -> new HashMap<>())
+                .put(content, NOT_FOLLOWED);
     }
 
     /**

@@ -66,7 +66,8 @@ final class PushFramer extends MessageFramer {
         sample.setLength(0);
         String push = parsePush(text);
         // Without a subscription, an array that resembles a push is a reply.
-        boolean endsReply = isPostgres ? text.startsWith("Z") : push == null || (text.startsWith("*") && !hasSubscribed);
+        boolean endsReply =
+                isPostgres ? text.startsWith("Z") : push == null || (text.startsWith("*") && !hasSubscribed);
         if (endsReply && pendingReplyCount > 0) {
             pendingReplyCount--;
         }

@@ -115,13 +115,15 @@ public final class RunRegistry {
             instances.stream()
                     .map(instance -> instance.route)
                     // The first instance of an entry service still serves the client's steps.
-                    .filter(route -> !(route.naming().isEntry() && route.instance().endsWith(".0")))
+                    .filter(route ->
+                            !(route.naming().isEntry() && route.instance().endsWith(".0")))
                     .map(ProxyServer.Route::instance)
                     .filter(plan::isCrashed)
                     .forEach(isolation::addCrashedInstance);
             if (!isolation.listCrashedInstances().isEmpty()) {
                 awaitAll(instances.stream()
-                    .map(instance -> CompletableFuture.runAsync(instance::disconnectCrashedCallers, instance.eventLoop)));
+                        .map(instance ->
+                                CompletableFuture.runAsync(instance::disconnectCrashedCallers, instance.eventLoop)));
             }
         }
         return run;
@@ -216,7 +218,8 @@ public final class RunRegistry {
             return false;
         }
         return !hasServedFaults
-                && cursorPolls.recordOtherContent(content.text(), System.nanoTime(), traffic.getPeriod(content.text(), true));
+                && cursorPolls.recordOtherContent(
+                        content.text(), System.nanoTime(), traffic.getPeriod(content.text(), true));
     }
 
     synchronized boolean hasServedRequest() {

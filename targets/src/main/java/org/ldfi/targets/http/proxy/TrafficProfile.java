@@ -143,7 +143,7 @@ public final class TrafficProfile {
         gaps.add("after a crash of " + crashedInstance
                 + ", ldfi could not tell its messages from those of other instances, so it could not enforce the crash."
                 + " Run each instance as a process of its own, on Linux and outside containers, or leave its crashes"
- + " out with --exclude or --fault-kinds");
+                + " out with --exclude or --fault-kinds");
     }
 
     /** Marks what repeats among the {@code commands} of a system without requests, and returns the names with a new mark. */
