@@ -1,7 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.model.RunNotes;
-import org.ldfi.lineage.AliasCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,9 +18,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.AliasCheck;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.RunNotes;
 import org.ldfi.targets.http.proxy.TrafficProfile;
 
 /**
@@ -212,14 +212,16 @@ final class CallNames {
                 .findFirst()
                 .filter(callNames::containsAll)
                 .filter(names -> names.stream()
-                        .allMatch(name -> callsByRun.stream().noneMatch(calls -> mayMergeCalls(name, otherName, calls))))
+                        .allMatch(
+                                name -> callsByRun.stream().noneMatch(calls -> mayMergeCalls(name, otherName, calls))))
                 .orElse(List.of());
     }
 
     /** Returns a remark for each group of calls that one handler made in one of {@code runs}, and whose names differ only in values. */
     static List<RunNotes.Remark> describeSimilarCalls(List<Observation> runs) {
         return runs.stream()
-                .flatMap(run -> run.streamCalls()
+                .flatMap(run -> run
+                        .streamCalls()
                         .collect(Collectors.groupingBy(
                                 call -> List.of(call.getParentPath(), removeValues(call.callName())),
                                 Collectors.mapping(Call::callName, Collectors.toSet())))
@@ -335,16 +337,19 @@ final class CallNames {
 
     private static boolean hasOverlap(List<Call> orderedCalls) {
         return IntStream.range(1, orderedCalls.size())
-                .anyMatch(index -> orderedCalls.get(index).startNanos() < orderedCalls.get(index - 1).endNanos());
+                .anyMatch(index -> orderedCalls.get(index).startNanos()
+                        < orderedCalls.get(index - 1).endNanos());
     }
 
     /** Masks the segments in which two runs of one experiment name a call differently. */
     synchronized void learnMasks(Observation first, Observation second) {
         learnMasks(first.entry().children(), second.entry().children());
         // Equal faults with different outcomes may have met different calls.
-        if (first.firedFaults().equals(second.firedFaults()) && (first.failure() == null) != (second.failure() == null)) {
+        if (first.firedFaults().equals(second.firedFaults())
+                && (first.failure() == null) != (second.failure() == null)) {
             streamCallNames(first.firedFaults())
-                    .forEach(name -> Stream.ofNullable(swappedHeadersByName.get(name)).forEach(key -> addFieldKey(name, key)));
+                    .forEach(name ->
+                            Stream.ofNullable(swappedHeadersByName.get(name)).forEach(key -> addFieldKey(name, key)));
         }
     }
 

@@ -75,9 +75,9 @@ final class CallerProcesses {
                     .filter(entry -> entry.getValue().contains(instance))
                     .map(Map.Entry::getKey)
                     .toList();
-            return servers.isEmpty()
-                            || processesByInstance.values().stream()
-                                    .allMatch(other -> Collections.disjoint(getOpenSockets(other), callerSockets))
+            boolean isOutsideCaller = processesByInstance.values().stream()
+                    .allMatch(other -> Collections.disjoint(getOpenSockets(other), callerSockets));
+            return (servers.isEmpty() || isOutsideCaller)
                     ? null
                     : !Collections.disjoint(
                             listOpenSockets(servers.stream().flatMap(ProcessHandle::descendants)), callerSockets);

@@ -90,6 +90,12 @@ final class CrashRecovery {
         }
     }
 
+    /** Describes the coverage gap of an {@code instance} that needs a restart and has no process of its own. */
+    static String describeGap(Instance instance) {
+        return "expect.command passed only after the crashed " + instance.name() + " could resend its blocked commands,"
+                + " which a real crash loses. Give that service a 'start' command of its own that stays in the foreground";
+    }
+
     private synchronized boolean needsRestart(RecoveryKey key) {
         return restartKeys.contains(key);
     }

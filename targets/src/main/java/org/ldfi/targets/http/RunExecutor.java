@@ -188,14 +188,7 @@ final class RunExecutor {
         }
         if (failure == null ? !resendingInstances.isEmpty() : faults.size() == 0) {
             crashRecovery.requireRestarts(copy);
-            resendingInstances.forEach(
-                    instance -> trial.bed()
-                            .names
-                            .traffic
-                            .addGap(
-                                    "expect.command passed only after the crashed " + instance.name()
-                                            + " could resend its blocked commands,"
-                                            + " which a real crash loses. Give that service a 'start' command of its own that stays in the foreground"));
+            resendingInstances.stream().map(CrashRecovery::describeGap).forEach(trial.bed().names.traffic::addGap);
         }
         copy.setPassedCheck(failure == null ? runCheck : null);
         RunRecord record = transcript.record();
