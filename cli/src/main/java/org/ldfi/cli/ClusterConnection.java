@@ -106,7 +106,7 @@ final class ClusterConnection implements AutoCloseable {
 
     /** Returns the registered target {@code name}, if this machine's copy of the cluster directory has it. */
     Optional<TargetSpec> findRegisteredSpec(String name) {
-        return new TargetRegistry(new ClusterDirectory(directory)).findSpec(name);
+        return new TargetRegistry(new ClusterDirectory(directory)).findCurrentSpec(name);
     }
 
     /** Returns the manifest of {@code definition}, with a registered target's specification so that replay works. */

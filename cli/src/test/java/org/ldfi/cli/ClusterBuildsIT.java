@@ -1,6 +1,7 @@
 package org.ldfi.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.ldfi.cli.CommandResult.runLdfi;
 import static org.ldfi.cli.Examples.CHECKOUT_COMMAND;
@@ -18,8 +19,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.TargetRegistry;
+import org.ldfi.cluster.node.SpecTargetProvider;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.StopReason;
+import org.ldfi.targets.TargetSpec;
 
 /** A cluster gives no verdict from the results of two builds. */
 @Timeout(600)
@@ -56,6 +62,23 @@ class ClusterBuildsIT {
                 Files.createDirectory(getOutput()).resolve("campaign.json"));
 
         runCampaign("finished").assertRefused("has finished", "export");
+    }
+
+    @Test
+    void registrationOfAnEditedServicesFileIsRefused() throws IOException {
+        String text = "{version: 1, services: {shop: {start: sleep %d}}, request: {service: shop, path: /}}";
+        Path file = Files.writeString(directory.resolve("services.yaml"), text.formatted(1));
+        registerTarget("edited", "--services", file.toString());
+        Files.writeString(file, text.formatted(2));
+        var workerResolver = SpecTargetProvider.forCluster(new TargetRegistry(new ClusterDirectory(cluster)))
+                .resolver();
+        PinnedTarget target = PinnedTarget.newBuilder().setName("edited").build();
+
+        runLdfi("submit", "--cluster", cluster, "--target", "edited").assertRefused("has changed", "register-target");
+        assertThatThrownBy(() -> workerResolver.apply(target)).hasMessageContaining("has changed");
+
+        registerTarget("edited", "--services", file.toString());
+        assertThat(workerResolver.apply(target)).isEqualTo(TargetSpec.HttpServices.read(file));
     }
 
     @Test

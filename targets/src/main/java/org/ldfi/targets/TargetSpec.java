@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -12,6 +13,8 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.WeakHashMap;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.meshfile.MeshFile;
@@ -190,6 +193,14 @@ public sealed interface TargetSpec {
         public static HttpServices read(Path file) {
             Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
             return new HttpServices(file.toString(), TextFile.read(file), directory.toString());
+        }
+
+        /** Returns the services file, if this machine has it and its text is no longer {@link #text}. */
+        public Optional<Path> findChangedFile() {
+            return Optional.of(Path.of(directory)
+                            .resolve(Objects.requireNonNull(Path.of(sourceName).getFileName())))
+                    .filter(file ->
+                            Files.isRegularFile(file) && !TextFile.read(file).equals(text));
         }
 
         @Override

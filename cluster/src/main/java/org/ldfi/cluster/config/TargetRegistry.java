@@ -50,6 +50,22 @@ public record TargetRegistry(ClusterDirectory directory) {
         return readSpec(getFile(name));
     }
 
+    /**
+     * Returns the registration on which a campaign may run.
+     *
+     * @throws InputException if its services file has changed, so that old commands and requests would stand for the new build
+     */
+    public Optional<TargetSpec> findCurrentSpec(String name) {
+        Optional<TargetSpec> spec = findSpec(name);
+        if (spec.orElse(null) instanceof TargetSpec.HttpServices services) {
+            services.findChangedFile().ifPresent(file -> {
+                throw new InputException(file + " has changed since target '" + name
+                        + "' was registered; run 'ldfi cluster register-target' again on each machine");
+            });
+        }
+        return spec;
+    }
+
     /** Returns the target with {@code digest} that is or was registered as {@code name}. */
     public Optional<TargetSpec> findSpec(String name, String digest) {
         Predicate<TargetSpec> hasDigest = spec -> spec.computeDigest().equals(digest);

@@ -22,7 +22,7 @@ public record SpecTargetProvider(Function<PinnedTarget, TargetSpec> resolver, Me
         return new SpecTargetProvider(
                 target -> {
                     if (target.getSpecification().isEmpty()) {
-                        return registry.findSpec(target.getName())
+                        return registry.findCurrentSpec(target.getName())
                                 .orElseThrow(
                                         () -> new InputException(
                                                 "target '" + target.getName()
