@@ -67,7 +67,8 @@ public final class AliasCheck {
                 .filter(localName -> similarCallsByName.getOrDefault(name, Set.of()).stream()
                         .flatMap(List::stream)
                         .anyMatch(otherName -> isAmbiguous(name, localName, otherName)))
-                .map(localName -> "a worker or a resume did not see the call " + name + ", and injected its faults into "
+                .map(localName -> "a worker or a resume did not see the call " + name
+                        + ", and injected its faults into "
                         + localName + ", which may be another call. Add a 'routes' entry for that path, or run a new"
                         + " campaign in one process");
     }

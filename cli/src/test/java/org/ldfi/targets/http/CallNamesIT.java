@@ -1,11 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.model.Experiment;
-import org.ldfi.model.Request;
-import org.ldfi.model.CampaignContext;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.targets.http.FakeServices.LONG_TIMEOUT;
 
@@ -16,14 +10,20 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.http.FakeServices.Call;
@@ -43,19 +43,30 @@ class CallNamesIT extends HttpTargetTestBase {
         private final List<String> discoveries = new CopyOnWriteArrayList<>();
 
         @Override
-        public List<Request> listRequests() { return List.of(); }
+        public List<Request> listRequests() {
+            return List.of();
+        }
 
         @Override
-        public List<String> listDiscoveries(int startIndex) { return discoveries.stream().skip(startIndex).toList(); }
+        public List<String> listDiscoveries(int startIndex) {
+            return discoveries.stream().skip(startIndex).toList();
+        }
 
         @Override
-        public void addDiscovery(String text) { discoveries.add(text); }
+        public void addDiscovery(String text) {
+            discoveries.add(text);
+        }
 
         @Override
-        public void addFailure(String text, Experiment experiment) { addDiscovery(text); }
+        public void addFailure(String text, Experiment experiment) {
+            addDiscovery(text);
+        }
 
         @Override
-        public void restartSearch(String text, String reason) { addDiscovery(text); restartReasons.add(reason); }
+        public void restartSearch(String text, String reason) {
+            addDiscovery(text);
+            restartReasons.add(reason);
+        }
 
         @Override
         public void requireOneMachine() {}
@@ -175,9 +186,13 @@ class CallNamesIT extends HttpTargetTestBase {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aFindingReplaysIfSeveralCallsDifferOnlyInAChangedValue(int requiredIndex) throws Exception {
-        services.addService("entry", "", call -> List.of(
-                        services.forwardCall(call, "a/days/20010210"), services.forwardCall(call, "a/days/20010211"))
-                .get(requiredIndex));
+        services.addService(
+                "entry",
+                "",
+                call -> List.of(
+                                services.forwardCall(call, "a/days/20010210"),
+                                services.forwardCall(call, "a/days/20010211"))
+                        .get(requiredIndex));
         services.addService("a", "", call -> 200);
 
         assertThat(judgeFaults(createFactory(), "error:a.post.days.20010203@1")).isEqualTo(Outcome.VIOLATION);
@@ -185,7 +200,10 @@ class CallNamesIT extends HttpTargetTestBase {
 
     @Test
     void twoFaultsWithChangedValuesMeetTwoCalls() throws Exception {
-        services.addService("entry", "", call -> Math.min(
+        services.addService(
+                "entry",
+                "",
+                call -> Math.min(
                         services.forwardCall(call, "a/days/20010210"), services.forwardCall(call, "a/days/20010211")));
         services.addService("a", "", call -> 200);
 
@@ -208,6 +226,16 @@ class CallNamesIT extends HttpTargetTestBase {
                 .containsExactlyInAnyOrder(Outcome.PASS, Outcome.VIOLATION);
         assertThat(judgeFaults(factory, "error:a.post.x.token=Leaked1@1")).isEqualTo(Outcome.PASS);
         assertThat(judgeFaults(factory, "error:a.post.x.token=Leaked2@1")).isEqualTo(Outcome.VIOLATION);
+    }
+
+    @Test
+    void aFaultWithTheCommonNameOfRacingCallsFiresAndLeavesAGap() throws Exception {
+        addSwappingCalls("a/x", "bytes=INDEX", "");
+
+        Evidence evidence = runExperiment(createFactory(), "error:a.post.x@2");
+
+        assertThat(listAttempts(evidence)).contains("a.post.x@2=503");
+        assertThat(evidence.notes().remarks()).anyMatch(CallNamesIT::isGap);
     }
 
     @Test

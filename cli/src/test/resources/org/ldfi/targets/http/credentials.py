@@ -1,5 +1,6 @@
 """A service that repeats credentials in its calls, responses and log. Each starts with `Leaked`."""
 
+import contextlib
 import json
 import os
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,6 +12,8 @@ class Handler(BaseHTTPRequestHandler):
         url = os.environ["STORE_URL"]
         token = self.path.rsplit("/", 1)[1]
         headers = {"traceparent": self.headers["traceparent"]}
+        with contextlib.suppress(OSError):
+            urlopen(Request(f"{url}/users?user[password]=LeakedA&admin%5Bpassword%5D=LeakedB", headers=headers)).close()
         try:
             urlopen(f"{url}/health/{token}").close()
             urlopen(Request(f"{url}/stock/{token}?api_key=Leaked{os.getpid()}&sku=42", headers=headers)).close()
