@@ -2,15 +2,18 @@ package org.ldfi.targets.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
-import org.ldfi.cli.CommandResult;
-import org.ldfi.cli.ExitCode;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.ldfi.cli.CommandResult;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.model.Evidence;
 import org.ldfi.model.Fault;
+import org.ldfi.model.Outcome;
 import org.ldfi.targets.TargetFactory;
 
 /** Calls that only some requests or some processes make. */
@@ -36,7 +39,7 @@ class RareCallsIT extends HttpTargetTestBase {
     void aRareCallThatEqualsAnEarlierOneBecomesAnInjectionPoint() throws Exception {
         AtomicInteger requestCount = new AtomicInteger();
         services.addService("entry", "", call -> {
-            if (Files.deleteIfExists(directory.resolve("reset"))) {
+            if (Files.deleteIfExists(directory.resolve("started"))) {
                 requestCount.set(0);
             }
             services.forwardCall(call, "a/x");
@@ -46,13 +49,30 @@ class RareCallsIT extends HttpTargetTestBase {
             return 200;
         });
         services.addService("a", "", call -> 200);
-        TargetFactory factory = services.createFactory(
-                "path: /",
-                "  cache: {start: 'touch reset; exec python3 -m http.server --bind 127.0.0.1 $PORT'}\n");
+        TargetFactory factory = services.createFactory("path: /", FakeServices.RESTART_MARKER_SERVICE);
 
         runExperiment(factory, "error:a.post.x@1");
 
         assertThat(runExperiment(factory).notes().otherPoints()).contains(Fault.parse("error:a.post.x@2"));
+    }
+
+    @Test
+    void aFaultThatFailsOnlyTheRequestsOfACanaryIsAViolation() throws Exception {
+        AtomicInteger requestCount = new AtomicInteger();
+        services.addService("entry", "", call -> {
+            if (Files.deleteIfExists(directory.resolve("started"))) {
+                requestCount.set(0);
+            }
+            boolean isCanary = requestCount.incrementAndGet() % 10 == 6;
+            return services.forwardCall(call, "a/x") != 200 && isCanary ? 500 : 200;
+        });
+        services.addService("a", "", call -> 200);
+
+        Evidence evidence = runExperiment(
+                services.createFactory("path: /", FakeServices.RESTART_MARKER_SERVICE), "error:a.post.x@1");
+
+        assertThat(evidence.notes().flakiness()).isNull();
+        assertThat(judgeEvidence(evidence, "error:a.post.x@1")).isEqualTo(Outcome.VIOLATION);
     }
 
     /** Interrupts a campaign after its run without faults. The entry service needs only page 2. */
@@ -76,7 +96,14 @@ class RareCallsIT extends HttpTargetTestBase {
     }
 
     private CommandResult runCampaign(Path file, int maxExperimentCount) {
-        return runLdfi("run", "--services", file, "--max-faults=1", "--fault-kinds=error",
-                "--max-experiments=" + maxExperimentCount, "--output", directory.resolve("out"));
+        return runLdfi(
+                "run",
+                "--services",
+                file,
+                "--max-faults=1",
+                "--fault-kinds=error",
+                "--max-experiments=" + maxExperimentCount,
+                "--output",
+                directory.resolve("out"));
     }
 }

@@ -253,23 +253,33 @@ final class PhaseRunner {
 
     /**
      * Runs the experiment on a new system after {@code earlierRequestCount} requests without faults, and goes on to {@code requestCount}
-     * requests in all. Repeats that while it fails with a delay, and returns whether a failure has counted.
+     * requests in all. Repeats that while it fails, and returns whether a failure has counted. A failure that keeps recurring depends
+     * on the number of the request, as behind a weighted balancer, so it decides the experiment despite the passes of other requests.
      */
     private boolean addControlFailure(int phase, int earlierRequestCount, int requestCount)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        List<Sample> failures = new ArrayList<>();
         while (tally.getDecision() == null) {
             driver.restartInstances(true);
             if (sendRequests(earlierRequestCount) != null) {
-                return false;
+                break;
             }
             Observation run = executeRun();
             Observation laterRun = run.failure() == null ? sendRequests(requestCount - driver.getRequestCount()) : null;
             run = laterRun == null ? run : run.withLaterFailure(laterRun);
-            if (run.failure() == null || addRun(phase, run, true).isCounted()) {
-                return run.failure() != null;
+            if (run.failure() == null) {
+                break;
+            }
+            Sample sample = addRun(phase, run, true);
+            if (sample.isCounted()) {
+                failures.add(sample);
+            }
+            if (failures.size() == Math.max(RepeatPolicy.MAJORITY_RUN_COUNT, bed.file.repeatCount())) {
+                tally.acceptFailure(
+                        phase, RepeatPolicy.chooseSample(failures).sample().run());
             }
         }
-        return false;
+        return !failures.isEmpty();
     }
 
     /** Sends up to {@code count} requests without faults, and returns the one that failed, or null. */

@@ -32,6 +32,10 @@ final class FakeServices implements AutoCloseable {
     /** For calls that are expected to time out. */
     static final Duration SHORT_TIMEOUT = Duration.ofSeconds(1);
 
+    /** A setting that adds a service whose start creates the file {@code started}, by which handlers can reset their state. */
+    static final String RESTART_MARKER_SERVICE =
+            "  marker: {start: 'touch started; exec python3 -m http.server --bind 127.0.0.1 $PORT'}\n";
+
     final ExecutorService executor = Executors.newCachedThreadPool();
 
     private final Path directory;
@@ -93,9 +97,12 @@ final class FakeServices implements AutoCloseable {
 
     /** Calls {@code target}, such as {@code a/path}, with the context of {@code parent}: a status or a network result. */
     String sendCall(Call parent, String target, String body, Duration timeout) throws Exception {
-        HttpRequest.Builder request = HttpRequest.newBuilder(resolveTarget(target))
-                .timeout(timeout)
-                .POST(HttpRequest.BodyPublishers.ofString(body));
+        return sendCall(parent, resolveTarget(target), body, timeout);
+    }
+
+    String sendCall(Call parent, URI url, String body, Duration timeout) throws Exception {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(url).timeout(timeout).POST(HttpRequest.BodyPublishers.ofString(body));
         for (String header : List.of("Traceparent", "Tracestate")) {
             parent.headers().getOrDefault(header, List.of()).forEach(value -> request.header(header, value));
         }
