@@ -19,6 +19,7 @@ final class Knowledge {
     final int version;
 
     final ReplicaRouting routing = new ReplicaRouting();
+    final SampledCalls sampledCalls = new SampledCalls();
     final CallAliases aliases = new CallAliases();
 
     private final Map<Experiment, BaselineSlot> baselineSlots = new ConcurrentHashMap<>();

@@ -174,6 +174,13 @@ final class LateWorkWatch {
         List<Sample> failures = new ArrayList<>();
         int requiredPassCount = 1;
         boolean hasFailed = false;
+        int spareDeviationCount = watch.trial()
+                        .knowledge()
+                        .sampledCalls
+                        .listSampledFaults(watch.getFaults())
+                        .isEmpty()
+                ? 0
+                : RepeatPolicy.MAX_UNSAMPLED_RUN_COUNT;
         for (int voidCount = 0; voidCount < MAX_VOID_COUNT; ) {
             WatchResult result = queue.performWatch(watch, placement);
             LOGGER.debug(
@@ -223,7 +230,7 @@ final class LateWorkWatch {
                 bed.failures.addSample(experiment, sample);
                 return new Decision(sample, INTERMITTENT_FAILURE);
             } else if (result instanceof WatchResult.Deviated) {
-                voidCount++;
+                voidCount += spareDeviationCount-- > 0 ? 0 : 1;
                 placement = new Placement(placement.maxGroupSize(), true, placement.isIsolated());
             }
         }

@@ -39,6 +39,9 @@ final class RepeatPolicy {
     /** 5 runs with one outcome, which rule out that the two outcomes are equally likely. */
     static final int MAJORITY_RUN_COUNT = countRuns(0.5, MISS_PROBABILITY);
 
+    /** 132 consecutive runs without a sampled call. An experiment awaits it for each of its passes, so a miss must be very unlikely. */
+    static final int MAX_UNSAMPLED_RUN_COUNT = countRuns(FAILURE_RATE, 1e-6);
+
     /** How long void runs go on, and the repeats toward {@link #DETECTION_PASS_COUNT}. */
     static final Duration TIME_LIMIT = Duration.ofSeconds(30);
 
@@ -68,8 +71,9 @@ final class RepeatPolicy {
      *
      * @param hasRoutedCrash whether it crashes a replica that only some runs are routed to. No record shows whether a run met
      *     the crash, so a pass does not contradict a failure
+     * @param hasSampledFault whether it has a fault in one of the {@link SampledCalls}
      */
-    record Plan(int passCount, int failureCount, boolean hasRoutedCrash) {}
+    record Plan(int passCount, int failureCount, boolean hasRoutedCrash, boolean hasSampledFault) {}
 
     /**
      * The outcome of an experiment.
@@ -163,8 +167,10 @@ final class RepeatPolicy {
         if (counted.size() == 1 && counted.get(0).run().hasHung()) {
             return chooseSample(counted);
         }
-        if (voidStreakLength >= REFUTATION_PASS_COUNT
-                || (voidStreakLength >= MIN_VOID_RUN_COUNT && hasExpired(lastCountedNanos))) {
+        int streakLength = countLimitedRuns(plan, samples.subList(samples.size() - voidStreakLength, samples.size()));
+        if (voidStreakLength >= MAX_UNSAMPLED_RUN_COUNT
+                || streakLength >= REFUTATION_PASS_COUNT
+                || (streakLength >= MIN_VOID_RUN_COUNT && hasExpired(lastCountedNanos))) {
             Sample last = samples.get(samples.size() - 1);
             return new Decision(
                     last,
@@ -179,7 +185,18 @@ final class RepeatPolicy {
         boolean isOverdue = recurrenceCount >= MIN_RECURRENCE_COUNT
                 && counted.stream().noneMatch(Sample::hasFailed)
                 && clockNanos.getAsLong() - startNanos >= MAX_REFUTATION_TIME.toNanos();
-        return isOverdue || samples.size() >= MAX_RUN_COUNT + 2 * plan.passCount() ? describeFlakiness() : null;
+        return isOverdue || countLimitedRuns(plan, samples) >= MAX_RUN_COUNT + 2 * plan.passCount()
+                ? describeFlakiness()
+                : null;
+    }
+
+    /** Counts {@code runs} without the passes that lacked a sampled call, which only {@link #MAX_UNSAMPLED_RUN_COUNT} limits. */
+    private static int countLimitedRuns(Plan plan, List<Sample> runs) {
+        return (int) runs.stream()
+                .filter(sample -> !plan.hasSampledFault()
+                        || sample.hasFailed()
+                        || sample.voidCause() != RunClassifier.VoidCause.UNFIRED_FAULT)
+                .count();
     }
 
     /** A failure that counts is never outvoted. With a routed crash, it gets as many runs to come again as a refutation has. */
@@ -191,7 +208,17 @@ final class RepeatPolicy {
         if (passCountSinceFailure < Math.max(plan.passCount(), hasSeenFailure ? REFUTATION_PASS_COUNT : 0)) {
             return null;
         }
-        return hasCountedFailure ? describeFlakiness() : chooseSample(passes);
+        int minFiredCount = plan.hasSampledFault()
+                ? passes.stream()
+                        .mapToInt(pass -> pass.run().firedFaults().size())
+                        .max()
+                        .orElseThrow()
+                : 0;
+        return hasCountedFailure
+                ? describeFlakiness()
+                : chooseSample(passes.stream()
+                        .filter(pass -> pass.run().firedFaults().size() >= minFiredCount)
+                        .toList());
     }
 
     private boolean hasExpired(long startNanos) {

@@ -1,7 +1,9 @@
 package org.ldfi.targets.http;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -17,6 +19,8 @@ final class Tally {
     private final TestBed bed;
     private final Baseline baseline;
     private final ReplicaRouting routing;
+    private final SampledCalls sampledCalls;
+    private final Map<Integer, Observation> firstPassesByPhase = new HashMap<>();
     private final Experiment experiment;
     private final RunClassifier classifier;
     private final RepeatPolicy policy;
@@ -34,11 +38,19 @@ final class Tally {
         this.classifier = new RunClassifier(trial.knowledge().findExpectedFaults(experiment));
         this.policy = new RepeatPolicy(System::nanoTime, earlierFailureCount, hasVoidFailure);
         this.passCount = passCount;
+        this.sampledCalls = trial.knowledge().sampledCalls;
+        if (baseline.isRandom()) {
+            // The first request after a start is a phase of its own.
+            sampledCalls.learnCalls(baseline.runs().subList(1, baseline.runs().size()));
+        }
     }
 
     Sample addRun(int phase, Observation run, boolean isVerified) {
         Sample sample = classifier.classifyRun(phase, run, isVerified);
         policy.addSample(sample);
+        if (isVerified && run.failure() == null && run.slowPath() == null) {
+            sampledCalls.learnCalls(List.of(firstPassesByPhase.computeIfAbsent(phase, key -> run), run));
+        }
         bed.failures.addSample(experiment, sample);
         decision = policy.decideAfterRun(createPlan());
         return sample;
@@ -78,11 +90,17 @@ final class Tally {
         boolean isQuick = bed.file.repeatCount() > 1
                 && runs.stream().anyMatch(run -> run.entry().endNanos() < MAX_QUICK_RUN_TIME.toNanos())
                 && (roundCount == 0 || System.nanoTime() - firstRoundEndNanos < RepeatPolicy.TIME_LIMIT.toNanos());
+        List<Fault> sampledFaults = sampledCalls.listSampledFaults(experiment.faults());
+        // A refusal leaves no record, and a fault that the other faults prevent never fires.
+        boolean mayHaveMissedCall = !sampledFaults.isEmpty()
+                && runs.stream().noneMatch(run -> run.firedFaults().faults().containsAll(sampledFaults));
+        int quickPassCount = isQuick ? RepeatPolicy.DETECTION_PASS_COUNT : 0;
         return new Plan(
                 Math.max(
-                        Math.max(passCount, isQuick ? RepeatPolicy.DETECTION_PASS_COUNT : 0),
+                        Math.max(passCount, mayHaveMissedCall ? RepeatPolicy.REFUTATION_PASS_COUNT : quickPassCount),
                         routing.countRequiredPasses(bed.file, baseline, experiment.faults(), runs)),
                 bed.file.repeatCount(),
-                routing.hasRoutedCrash(bed.file, baseline, experiment.faults()));
+                routing.hasRoutedCrash(bed.file, baseline, experiment.faults()),
+                !sampledFaults.isEmpty());
     }
 }

@@ -32,7 +32,7 @@ import org.ldfi.targets.http.RunClassifier.Sample;
  */
 class RepeatPolicyTest {
     private static final FaultSet FAULTS = FaultSet.parse(List.of("error:store.get@1"));
-    private static final Plan PLAN = new Plan(2, 2, false);
+    private static final Plan PLAN = new Plan(2, 2, false, false);
     private static final int TRIAL_COUNT = 2000;
 
     private long nowNanos;
@@ -77,7 +77,8 @@ class RepeatPolicyTest {
     @ParameterizedTest
     @CsvSource({"p16, pass", "p F p9 F, failure", "p F p44, flaky"})
     void passesDoNotContradictFailuresOfARoutedCrash(String script, String expectedOutcome) {
-        assertThat(runScript(script, 0, new Plan(16, 2, true), createPolicy(0))).isEqualTo(expectedOutcome);
+        assertThat(runScript(script, 0, new Plan(16, 2, true, false), createPolicy(0)))
+                .isEqualTo(expectedOutcome);
     }
 
     @ParameterizedTest
@@ -107,7 +108,7 @@ class RepeatPolicyTest {
             Decision decision = null;
             while (decision == null) {
                 policy.addSample(new Sample(0, createRun(random.nextInt(10) == 0 ? 'F' : 'p'), null));
-                decision = policy.decideAfterRound(new Plan(passCount, 2, false));
+                decision = policy.decideAfterRound(new Plan(passCount, 2, false, false));
             }
             passedCount += decision.isPass() ? 1 : 0;
         }
