@@ -1,0 +1,8 @@
+# Racing commands that differ only in numbers shared a name
+
+- **Found by:** a model that read the code.
+- **Symptom:** A defect in one of two racing `INCR` commands was flaky, or was reported for both.
+- **Cause:** Only the words of a command were recorded.
+- **Fix:** Its arguments are fields, as the headers of a call are. One that swaps between runs enters the name, without UUIDs and the present time.
+- **Test:** `CommandCampaignIT`, `CommandCoverageTest`.
+- **Cost and limits:** Commands that differ only in values which are new in each run cannot be matched between runs.
