@@ -12,6 +12,9 @@ public interface CampaignContext {
     /** Returns the logged discoveries from {@code startIndex} on, in the order of the log. */
     List<String> listDiscoveries(int startIndex);
 
+    /** Names the build of the further discoveries. Those of another build than the campaign's invalidate nothing. */
+    default void setTargetVersion(String version) {}
+
     /** Logs {@code text} at once, and no later than any result that this worker reports afterwards. */
     void addDiscovery(String text);
 

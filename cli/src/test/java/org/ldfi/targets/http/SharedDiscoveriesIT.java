@@ -69,6 +69,20 @@ class SharedDiscoveriesIT extends CampaignTestBase {
     }
 
     @Test
+    void theFailuresOfAMachineThatAlsoFailsWithoutFaultsMakeNoSetFlaky() throws IOException {
+        String text = formatFile("full_disk", 0, "stateless: true\ncopies: 1");
+        long campaignId;
+        try (InProcessCluster cluster = startCluster(text, "a")) {
+            campaignId = submitCampaign(cluster, "a");
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.getClient().getStatus(campaignId).hasStall());
+        }
+        try (InProcessCluster cluster = startCluster(text, "b")) {
+            assertThat(awaitEnd(cluster, campaignId).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+        }
+    }
+
+    @Test
     void aRareCallThatOneWorkerDiscoversStartsTheSearchAgain() throws IOException {
         String store = formatService("store", "leaf", 1);
         String text = formatFile("rare_second_call", 0, "")

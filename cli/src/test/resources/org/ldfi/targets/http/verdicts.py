@@ -201,6 +201,44 @@ def serve_leaking_pool(request: Request) -> int:
     return 200
 
 
+def serve_open_transaction(request: Request) -> int:
+    """The next request whose call succeeds commits the write of one whose call has failed."""
+    if not call_store(request):
+        state["open_run_id"] = request.query.split("_")[0]
+    elif "open_run_id" in state:
+        mark_violation(state.pop("open_run_id"))
+    return 200
+
+
+def serve_health_checked(request: Request) -> int:
+    """Handles a failed call, but not a store that three health checks in a row have found down."""
+    if state.get("down_count", 0) >= 3:
+        return 200 if "--fixed" in sys.argv else 500
+    call_store(request)
+    return 200
+
+
+def check_health() -> None:
+    while True:
+        time.sleep(0.3)
+        state["down_count"] = 0 if can_connect() else state.get("down_count", 0) + 1
+
+
+def serve_idle_login(request: Request) -> int:
+    """After idle time it makes another call, whose failure is not handled."""
+    is_expired = time.monotonic() - state.get("last_time", float("inf")) > 1.9
+    status = call(STORE_URLS[0] + "/login", request.context) if is_expired else 200
+    state["last_time"] = time.monotonic()
+    return status
+
+
+def serve_full_disk(request: Request) -> int:
+    """On the machine `a`, every request fails for good from the first failed call on."""
+    if not call_store(request) and Path.cwd().name == "machine-a":
+        Path("../disk-full").touch()
+    return 507 if Path.cwd().name == "machine-a" and Path("../disk-full").exists() else 200
+
+
 def serve_overflowing_buffer(request: Request) -> int:
     """Buffers three failed calls in its life, and loses the further ones."""
     if not call_store(request) and next(counter) >= 3:
@@ -288,6 +326,8 @@ def send_heartbeats() -> None:
 
 if "--start-call" in sys.argv:
     threading.Timer(1.5, call_backup, [{}]).start()
+if "health_checked" in sys.argv:
+    threading.Thread(target=check_health, daemon=True).start()
 if "--heartbeat" in sys.argv:
     threading.Thread(target=send_heartbeats, daemon=True).start()
 server.serve_forever()

@@ -17,6 +17,7 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.transfer.CampaignBlobs;
 import org.ldfi.solver.ScopeCheck;
 import org.ldfi.solver.Search;
@@ -217,12 +218,19 @@ public final class Campaign {
     }
 
     Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
-        if (step.hasCurrentSearch() && report.getDiscoveriesCount() > 0) {
+        if (step.hasCurrentSearch()
+                && report.getDiscoveriesCount() > 0
+                && membership.getState(worker.getWorkerId()) != WorkerState.WORKER_STATE_RETIRED) {
             if (running != null) {
                 // A failure may contradict a pass of the same log entry.
                 finishEntry();
             }
-            discoveries.applyReport(report, data, membership);
+            String reason = discoveries.applyReport(report, data, membership, summary.getTargetVersion());
+            if (running == null && !reason.isEmpty()) {
+                Verdicts.retractCoverage(record, reason);
+                record.setEndCount(record.getEndCount() + 1);
+                requireEndRecord(step);
+            }
             restartSearchIfDue();
         }
         return report.getTaskId() == Discoveries.TASK_ID || discoveries.isOutdated(report)

@@ -36,17 +36,23 @@ public final class Discoveries {
         return needsOneMachine;
     }
 
-    /** Adds the discoveries of {@code report} that are new. */
-    void applyReport(TaskReport report, CampaignData data, Membership membership) {
+    /** Adds the discoveries of {@code report} that are new, and returns why they invalidate the results, or an empty string. */
+    String applyReport(TaskReport report, CampaignData data, Membership membership, String targetVersion) {
+        String lastReason = "";
         for (Discovery discovery : report.getDiscoveriesList()) {
             if (!texts.contains(discovery.getText())) {
-                String reason = findRestartReason(discovery, data, membership);
+                boolean isOtherBuild = !targetVersion.isEmpty()
+                        && !discovery.getTargetVersion().isEmpty()
+                        && !targetVersion.equals(discovery.getTargetVersion());
+                String reason = isOtherBuild ? "" : findRestartReason(discovery, data, membership);
                 addDiscovery(discovery.toBuilder().setRestartReason(reason).build());
                 if (!reason.isEmpty()) {
                     record.setPendingRestartReason(reason);
+                    lastReason = reason;
                 }
             }
         }
+        return lastReason;
     }
 
     /** Returns an empty string if {@code discovery} invalidates no result. */

@@ -37,6 +37,15 @@ final class Verdicts {
         return true;
     }
 
+    /** Withdraws what an ended campaign claims to have covered. One that can be resumed stays so, and then searches again. */
+    static void retractCoverage(CampaignRecord.Builder record, String reason) {
+        CampaignSummary.Builder summary =
+                record.getStatusBuilder().getSummaryBuilder().clearCompleteUpTo();
+        if (hasSearchEnded(summary.getStopReason())) {
+            retractVerdict(record, reason);
+        }
+    }
+
     private static void retractVerdict(CampaignRecord.Builder record, String conflict) {
         CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
         if (summary.getStopReason() == StopReason.STOP_REASON_NONDETERMINISTIC) {

@@ -21,6 +21,8 @@ final class WorkerDiscoveries implements CampaignContext {
     private final Set<String> knownTexts = new HashSet<>();
     private final Map<String, Discovery> pendingByText = new LinkedHashMap<>();
 
+    private String targetVersion = "";
+
     /** Set before the target is loaded. */
     volatile CampaignDefinition definition = CampaignDefinition.getDefaultInstance();
 
@@ -56,6 +58,11 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     @Override
+    public synchronized void setTargetVersion(String version) {
+        targetVersion = version;
+    }
+
+    @Override
     public void addDiscovery(String text) {
         reportDiscovery(Discovery.newBuilder().setText(text));
     }
@@ -78,7 +85,9 @@ final class WorkerDiscoveries implements CampaignContext {
 
     private synchronized void reportDiscovery(Discovery.Builder discovery) {
         if (knownTexts.add(discovery.getText())) {
-            pendingByText.put(discovery.getText(), discovery.build());
+            pendingByText.put(
+                    discovery.getText(),
+                    discovery.setTargetVersion(targetVersion).build());
             reporter.accept(listPendingDiscoveries());
         }
     }

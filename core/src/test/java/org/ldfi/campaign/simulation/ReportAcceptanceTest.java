@@ -15,6 +15,7 @@ import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.CancelRequest;
+import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.LogPosition;
@@ -25,6 +26,7 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.campaign.state.Discoveries;
 import org.ldfi.campaign.state.FailureWitnesses;
 import org.ldfi.campaign.state.TargetChecks;
 import org.ldfi.model.Evidence;
@@ -56,6 +58,65 @@ class ReportAcceptanceTest {
         sendReport(toFailure(findCommittedReport(report -> report.getResult().hasRan())));
 
         assertThat(cluster.getStatus(1).getSummary().getRetractedVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLateDiscoveryThatInvalidatesAResultRetractsTheVerdict(boolean isFailure) {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        deployVersion(definition, "v1");
+        awaitPass(definition);
+
+        sendDiscovery("v1", isFailure);
+
+        CampaignSummary summary = cluster.getStatus(1).getSummary();
+        assertThat(summary.getRetractedVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+        assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        assertThat(summary.hasCompleteUpTo()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDiscoveryOfAnotherBuildRestartsNoSearch(boolean isFailure) {
+        CampaignDefinition.Builder definition = definePassingCampaign().setExperimentDelayMs(1_000);
+        deployVersion(definition, "v2");
+        long id = cluster.submit(definition);
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getSearch().getExperimentCount() > 0, TIMEOUT_MS);
+        Search search = cluster.getCampaign(id).getSearch();
+
+        sendDiscovery("v1", isFailure);
+
+        assertThat(cluster.getCampaign(id).getSearch()).isSameAs(search);
+    }
+
+    @Test
+    void aDiscoveryOfARetiredWorkerRestartsNoSearch() {
+        long id = cluster.submit(definePassingCampaign().setExperimentDelayMs(1_000));
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getSearch().getExperimentCount() > 0, TIMEOUT_MS);
+        cluster.call(coordinator -> coordinator.changeMembership(
+                MembershipRequest.newBuilder().setRetireWorkerId("worker-0").build()));
+        Search search = cluster.getCampaign(id).getSearch();
+
+        sendDiscovery("", true);
+
+        assertThat(cluster.getCampaign(id).getSearch()).isSameAs(search);
+    }
+
+    /** Sends the failure of a counted pass, or else a discovery that invalidates all results. */
+    private void sendDiscovery(String targetVersion, boolean isFailure) {
+        TaskReport.Builder pass =
+                findCommittedReport(report -> report.getResult().hasRan());
+        Discovery.Builder discovery = Discovery.newBuilder().setText("text").setTargetVersion(targetVersion);
+        if (isFailure) {
+            discovery.setFailedExperiment(SolverCodec.parseMessage(TaskMessage.Run.parser(), pass.getRun())
+                    .getExperiment());
+        } else {
+            discovery.setRestartReason("a call is rare");
+        }
+        sendReport(TaskReport.newBuilder()
+                .setCampaignId(1)
+                .setTaskId(Discoveries.TASK_ID)
+                .addDiscoveries(discovery));
     }
 
     @Test

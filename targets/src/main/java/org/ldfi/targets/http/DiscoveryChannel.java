@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.CampaignContext;
@@ -44,6 +45,7 @@ final class DiscoveryChannel {
         if (campaign == null) {
             return;
         }
+        campaign.setTargetVersion(Objects.requireNonNullElse(buildId, ""));
         String text = JsonMapper.shared().writeValueAsString(new Entry(buildId, discovery));
         if (discovery instanceof Discovery.Invalidation invalidation && !isPolled) {
             campaign.restartSearch(text, invalidation.reason());

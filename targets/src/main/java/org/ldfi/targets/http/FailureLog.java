@@ -35,6 +35,9 @@ final class FailureLog {
         boolean needsRefutation;
 
         int unexplainedCount;
+        /** Those of the unexplained failures that this process has seen since its last answer without faults. */
+        int unconfirmedCount;
+
         int passCountSinceFailure;
         /** Whether the current search has got a failing or flaky answer, and so reports it. */
         boolean isReported;
@@ -59,6 +62,7 @@ final class FailureLog {
                 discoveries.publishDiscovery(run);
             }
             addFailedRun(run);
+            Objects.requireNonNull(entriesByExperiment.get(experiment)).unconfirmedCount += sample.isCounted() ? 1 : 0;
         } else if (entry != null && sample.isCounted()) {
             entry.passCountSinceFailure++;
         }
@@ -123,6 +127,13 @@ final class FailureLog {
         markFailuresVoid(entry -> true, "the copies of the services disturbed each other");
     }
 
+    /** Records that the services of this process no longer work without faults. */
+    synchronized void explainByBrokenServices() {
+        markFailuresVoid(
+                entry -> entry.unconfirmedCount > 0 && entry.unconfirmedCount == entry.unexplainedCount,
+                "the services of that worker then also failed without faults");
+    }
+
     /** Some of the failures may have had another cause, so passes must still refute them. */
     private void markFailuresVoid(Predicate<Entry> isExplained, String explanation) {
         entriesByExperiment.forEach((experiment, entry) -> {
@@ -144,11 +155,15 @@ final class FailureLog {
         if (entry != null) {
             entry.needsRefutation = explained.needsRefutation();
             entry.unexplainedCount = 0;
+            entry.unconfirmedCount = 0;
             entry.explanation = explained.explanation();
         }
     }
 
     synchronized void addAnswer(Experiment experiment, boolean isPass) {
+        if (experiment.faults().size() == 0) {
+            entriesByExperiment.values().forEach(other -> other.unconfirmedCount = 0);
+        }
         Entry entry = entriesByExperiment.get(experiment);
         if (entry != null) {
             entry.isReported = !isPass;

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.InputException;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
@@ -193,6 +194,12 @@ final class TestBed implements AutoCloseable {
                 return work.perform(lease);
             } catch (DisturbedRunException e) {
                 pool.checkOpen();
+            } catch (InputException e) {
+                pool.checkOpen();
+                if (discoveries.isOnCluster() && !(e instanceof LimitExceededException)) {
+                    failures.explainByBrokenServices();
+                }
+                throw e;
             }
         }
         throw TargetException.ofInfrastructure(file.sourceName()
