@@ -207,7 +207,8 @@ public final class CampaignComparer {
                 .or(() -> ownReruns.stream()
                         .filter(isComparable.and(run -> run.cause() != null))
                         .flatMap(run -> findRenamedFailure(finding, run).stream())
-                        .findFirst());
+                        .findFirst())
+                .or(() -> Optional.of(finding).filter(table::hasStoredFailure));
         boolean isObsolete = table.hasObsoleteRequest(experiment);
         if (sameFailure.isPresent()
                 && !table.hasObsoleteRequest(sameFailure.get().toExperiment())) {

@@ -62,7 +62,7 @@ public record Comparison(
      * @param rerunMissing whether the status needs a rerun or a search, and none gave an answer
      * @param obsolete whether the finding's request is no longer in use, so that the next campaign does not inherit the finding
      * @param inheritedIds the other ids that this defect had in the chain of baselines, whose acceptances still cover it
-     * @param maskedFinding if {@code finding} needs no fault, the last record of this defect that needed one; both must be resolved
+     * @param maskedFinding the record of this defect with the largest set, if {@code finding} has a smaller one; both must be resolved
      */
     public record Change(
             Status status,
@@ -83,7 +83,7 @@ public record Comparison(
             List<String> ids = Stream.concat(inheritedIds.stream(), Stream.of(finding.id()))
                     .filter(id -> !id.equals(newFinding.id()))
                     .toList();
-            FindingRecord lastWithFaults = finding.faults().size() > 0 ? finding : maskedFinding;
+            FindingRecord largest = maskedFinding == null ? finding : maskedFinding;
             return new Change(
                     newStatus,
                     newFinding,
@@ -92,7 +92,7 @@ public record Comparison(
                     isRerunMissing,
                     false,
                     ids,
-                    newFinding.faults().size() == 0 ? lastWithFaults : null);
+                    newFinding.faults().size() < largest.faults().size() ? largest : null);
         }
 
         Change markObsolete(String newExplanation) {

@@ -14,6 +14,7 @@ import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.report.compare.Comparison.Rerun;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.solver.SearchOptions;
@@ -27,6 +28,9 @@ final class RerunTable {
     private static final String MISSING_ATTRIBUTE_TEXT = "the request template uses the attribute";
 
     private final List<Rerun> reruns;
+    /** The failed reruns that a release before 0.4.0 has stored. They run again if the target is available. */
+    private final List<Rerun> failuresWithoutCause;
+
     private final Coverage coverage;
     private final SearchOptions options;
     private final boolean isComplete;
@@ -39,7 +43,10 @@ final class RerunTable {
         isComplete = current.readResult().stopReason() == StopReason.COMPLETE;
         reruns =
                 new ArrayList<>(Comparison.read(current).map(Comparison::reruns).orElse(List.of()));
-        reruns.removeIf(rerun -> rerun.cause() == null && !rerun.findingId().isEmpty());
+        failuresWithoutCause = reruns.stream()
+                .filter(rerun -> rerun.cause() == null && !rerun.findingId().isEmpty())
+                .toList();
+        reruns.removeAll(failuresWithoutCause);
         acceptedIds = StoredAcceptances.read(current).stream()
                 .filter(acceptance -> !acceptance.isExpired(LocalDate.now(ZoneOffset.UTC)))
                 .map(Acceptance::id)
@@ -93,6 +100,13 @@ final class RerunTable {
 
     List<Rerun> findReruns(Experiment experiment) {
         return reruns.stream().filter(rerun -> rerun.isAnswerFor(experiment)).toList();
+    }
+
+    /** Returns whether the only rerun of {@code finding} is a failure with its id that an earlier release has stored. */
+    boolean hasStoredFailure(FindingRecord finding) {
+        return findReruns(finding.toExperiment()).isEmpty()
+                && failuresWithoutCause.stream()
+                        .anyMatch(rerun -> rerun.findingId().equals(finding.id()));
     }
 
     /** Returns whether {@code experiment} passed without reaching all its faults. */

@@ -19,6 +19,9 @@ import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.files.SyncedFiles;
+import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.Comparison.Rerun;
+import org.ldfi.report.store.CampaignDirectory;
 
 /** A baseline's findings that are outside tonight's scope. */
 @Timeout(240)
@@ -270,6 +273,40 @@ class EarlierFindingsTest {
         assertThat(tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out())
                 .startsWith("INCOMPLETE");
         assertThat(tuesday.path().resolve("junit.xml")).content().contains("errors=\"1\"");
+    }
+
+    @Test
+    void nightWithASmallerFailingSetDoesNotResolveTheLargerOne() {
+        Run monday = campaigns.runMesh("monday", MESH, "--max-faults=2");
+        Run tuesday = campaigns.runMesh(
+                "tuesday", MESH.replace("replicas: 2", "replicas: 1"), "--max-faults=1", "--baseline", monday.path());
+        assertThat(getFindingId(tuesday)).isEqualTo(getFindingId(monday));
+
+        Run wednesday = runSmallerNight("wednesday", tuesday);
+
+        assertThat(wednesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .contains("1 ongoing");
+    }
+
+    @Test
+    void compareKeepsAFailedRerunThatAnEarlierReleaseStoredWithoutItsCause() {
+        Run monday = runCommand("monday", "error", 2);
+        CampaignDirectory tuesday = CampaignDirectory.open(
+                runCommand("tuesday", "error", 1, "--baseline", monday.path()).path());
+        Comparison stored = Comparison.read(tuesday).orElseThrow();
+        List<Rerun> reruns = stored.reruns().stream()
+                .map(rerun -> new Rerun(rerun.experiment(), rerun.findingId(), true, "", "", null))
+                .toList();
+        new Comparison(
+                        stored.baseline(),
+                        stored.baselineStartedAt(),
+                        stored.experimentCount(),
+                        stored.coldExperimentCount(),
+                        stored.changes(),
+                        reruns)
+                .write(tuesday);
+
+        assertThat(execute("compare", monday.path(), tuesday.getPath()).out()).contains("1 ongoing, 0 unknown");
     }
 
     @Test
