@@ -83,6 +83,31 @@ class SharedDiscoveriesIT extends CampaignTestBase {
     }
 
     @Test
+    void aPollThatAnotherWorkerHasDiscoveredIsNoCoverageGap() throws IOException {
+        String poll = "sleep 2.5; while sleep 0.1; do curl -s --noproxy \"*\" -d constant $BACKUP_URL/config; done & ";
+        String front = formatVerdictService("front", "retry_budget");
+        String text = formatFile("retry_budget", 3000, "repeats: 1\nreset: 'true'")
+                .replace(front, front.replace("start: '", "start: '" + poll));
+        long campaignId;
+        try (InProcessCluster cluster = startCluster(text, "a")) {
+            campaignId = submitCampaign(cluster, "a");
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.getClient()
+                                    .getStatus(campaignId)
+                                    .getSummary()
+                                    .getExperimentCount()
+                            > 0);
+        }
+        try (InProcessCluster cluster = startCluster(text, "a")) {
+            CampaignStatus status = awaitEnd(cluster, campaignId);
+
+            assertThat(status.getSummary().getVerdict())
+                    .as(status.getNoticesList().toString())
+                    .isEqualTo(Verdict.VERDICT_NO_BUG);
+        }
+    }
+
+    @Test
     void aRareCallThatOneWorkerDiscoversStartsTheSearchAgain() throws IOException {
         String store = formatService("store", "leaf", 1);
         String text = formatFile("rare_second_call", 0, "")

@@ -289,12 +289,15 @@ final class Dispatcher {
         return chosen;
     }
 
-    /** Returns whether the target of {@code queue} may share state between machines, and another machine is running it. */
+    /** Returns whether the target of {@code queue} may share state between machines, and another machine is running it or, being silent, may be. */
     private boolean awaitsOtherMachine(Session session, CampaignQueue queue) {
         return queue.campaign.getDiscoveries().needsOneMachine()
-                && sessions.getSessions().stream()
-                        .anyMatch(other -> !other.identity.getMachine().equals(session.identity.getMachine())
-                                && other.holdsExperiment(queue));
+                && (sessions.streamMembers()
+                                .anyMatch(member -> !member.getMachine().equals(session.identity.getMachine())
+                                        && !sessions.isLiveWorker(member))
+                        || sessions.getSessions().stream()
+                                .anyMatch(other -> !other.identity.getMachine().equals(session.identity.getMachine())
+                                        && other.holdsExperiment(queue)));
     }
 
     private void grantTask(Session session, TaskEntry entry) {

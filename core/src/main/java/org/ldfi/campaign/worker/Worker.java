@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Worker {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+    /** Leaves 3 s to stop the services before the eviction, with which another machine gets the turn. */
+    private static final long TURN_TIMEOUT_MS = 5_000;
+
     private static final long POLL_TIMEOUT_MS = 2_500;
 
     private static final long SHUTDOWN_TIMEOUT_MS = 3_000;
@@ -57,6 +60,7 @@ public final class Worker {
     private int pollTimeoutCount;
     private int pollFailureCount;
     private int resetCount;
+    private long lastReplyTimeMs;
     private boolean stopping;
     private boolean leaving;
 
@@ -202,6 +206,8 @@ public final class Worker {
         }
         pollTimeoutCount = 0;
         pollFailureCount = 0;
+        endExpiredTurns();
+        lastReplyTimeMs = loop.getTimeMs();
         if (reply.getRetired()) {
             LOGGER.info("worker {} has been retired", options.workerId());
             beginShutdown();
@@ -217,8 +223,20 @@ public final class Worker {
         reporter.setPosition(reply.getPosition());
         reply.getCampaignsList().forEach(this::applyUpdate);
         unloadIdleCampaigns();
+        if (campaignsById.values().stream().anyMatch(campaign -> campaign.discoveries.needsOneMachine())) {
+            loop.schedule(TURN_TIMEOUT_MS, this::endExpiredTurns);
+        }
         slots.startTasks();
         sendPoll();
+    }
+
+    /** Stops the targets that only one machine may run at a time, if the leader may soon give the turn to another. */
+    private void endExpiredTurns() {
+        if (loop.getTimeMs() - lastReplyTimeMs >= TURN_TIMEOUT_MS) {
+            List.copyOf(campaignsById.values()).stream()
+                    .filter(campaign -> campaign.discoveries.needsOneMachine() && !campaign.taskIds.isEmpty())
+                    .forEach(this::unloadCampaign);
+        }
     }
 
     private void applyUpdate(CampaignUpdate update) {

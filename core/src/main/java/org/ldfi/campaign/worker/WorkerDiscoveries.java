@@ -22,6 +22,7 @@ final class WorkerDiscoveries implements CampaignContext {
     private final Map<String, Discovery> pendingByText = new LinkedHashMap<>();
 
     private String targetVersion = "";
+    private boolean needsOneMachine;
 
     /** Set before the target is loaded. */
     volatile CampaignDefinition definition = CampaignDefinition.getDefaultInstance();
@@ -36,7 +37,12 @@ final class WorkerDiscoveries implements CampaignContext {
             loggedTexts.add(discovery.getText());
             knownTexts.add(discovery.getText());
             pendingByText.remove(discovery.getText());
+            needsOneMachine |= discovery.getNeedsOneMachine();
         }
+    }
+
+    synchronized boolean needsOneMachine() {
+        return needsOneMachine;
     }
 
     synchronized int getLoggedCount() {

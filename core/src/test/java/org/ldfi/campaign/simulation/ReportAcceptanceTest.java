@@ -102,6 +102,27 @@ class ReportAcceptanceTest {
         assertThat(cluster.getCampaign(id).getSearch()).isSameAs(search);
     }
 
+    /** The worker is silent after both pauses, and evicted only after the second. */
+    @ParameterizedTest
+    @ValueSource(longs = {3_800, 12_000})
+    void aPausedWorkerNeverSharesItsTurnWithAnotherMachine(long pauseMs) {
+        cluster.getWorker("worker-1").machine = "other";
+        cluster.getWorker("worker-1").restart();
+        cluster.simulator.runFor(1_000);
+        long id = cluster.submit(definePassingCampaign().setExperimentDelayMs(30_000));
+        sendReport(TaskReport.newBuilder()
+                .setCampaignId(id)
+                .setTaskId(Discoveries.TASK_ID)
+                .addDiscoveries(Discovery.newBuilder().setNeedsOneMachine(true)));
+        cluster.simulator.runFor(3_000);
+        List<SimulatedTarget.Run> runs = cluster.getTarget("example").runs;
+
+        cluster.getWorker(runs.get(runs.size() - 1).host()).getProcess().pause(pauseMs);
+        cluster.simulator.runFor(pauseMs + 3_000);
+
+        assertThat(cluster.getStatus(id).getLeasedTaskCount()).isEqualTo(1);
+    }
+
     /** Sends the failure of a counted pass, or else a discovery that invalidates all results. */
     private void sendDiscovery(String targetVersion, boolean isFailure) {
         TaskReport.Builder pass =

@@ -116,7 +116,7 @@ final class TestBed implements AutoCloseable {
         } else if (discovery instanceof Discovery.SettleTime time) {
             settleTimes.addSettleTime(time.experiment().toExperiment(), Duration.ofMillis(time.timeMs()));
         } else if (discovery instanceof Discovery.BackgroundCall call) {
-            untraced.addBackgroundCall(call.callName());
+            untraced.adoptBackgroundCall(call.callName());
         } else if (discovery instanceof Discovery.OccasionalInstance occasional) {
             occasionalInstances.add(occasional.instance());
         } else if (discovery instanceof Discovery.NamingRule naming) {
@@ -273,7 +273,7 @@ final class TestBed implements AutoCloseable {
 
     /** Returns the instances with calls that are no attempts of the runs, but that a fault in the whole instance still meets. */
     List<String> listBypassedInstances() {
-        Stream<String> polled = untraced.listBackgroundCalls().stream()
+        Stream<String> polled = untraced.listKnownCalls().stream()
                 .map(name -> file.getService(name.substring(0, name.indexOf('.'))))
                 .filter(service -> !file.isEntry(service))
                 .flatMap(service ->

@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.ldfi.model.RunNotes;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 
@@ -32,6 +34,9 @@ final class UntracedCalls {
     private final Map<String, Duration> watchTimesByCall = new HashMap<>();
 
     private final Set<String> backgroundCalls = new HashSet<>();
+    /** Background calls that other processes have found. This one still watches an idle system, which shows their usual content. */
+    private final Set<String> adoptedCalls = ConcurrentHashMap.newKeySet();
+
     private final Invalidations invalidations;
     private final FailureLog failures;
     private final DiscoveryChannel discoveries;
@@ -96,7 +101,8 @@ final class UntracedCalls {
         copy.restartSystem();
         Map<String, List<Duration>> arrivalTimesByCall = new HashMap<>();
         long startNanos = System.nanoTime();
-        Duration watchTime = firstCallTimeout;
+        Duration longWatchTime = Collections.max(List.of(window, firstCallTimeout.multipliedBy(2)));
+        Duration watchTime = Collections.disjoint(adoptedCalls, names) ? firstCallTimeout : longWatchTime;
         for (Duration elapsed = Duration.ZERO;
                 !removeBackgroundCalls(names).isEmpty() && elapsed.compareTo(watchTime) < 0; ) {
             Thread.sleep(Trial.POLL_INTERVAL.toMillis());
@@ -109,7 +115,7 @@ final class UntracedCalls {
                     addBackgroundCall(name);
                 }
                 if (names.contains(name)) {
-                    watchTime = Collections.max(List.of(window, firstCallTimeout.multipliedBy(2)));
+                    watchTime = longWatchTime;
                 }
             }
         }
@@ -119,6 +125,10 @@ final class UntracedCalls {
     }
 
     private synchronized void addWatchedCall(String name, List<Duration> arrivalTimes, Duration watchTime) {
+        if (adoptedCalls.contains(name)) {
+            addBackgroundCall(name);
+            return;
+        }
         if (!arrivalTimes.isEmpty()) {
             Duration lastTime = arrivalTimes.get(arrivalTimes.size() - 1);
             Duration period = lastTime.minus(arrivalTimes.get(0)).dividedBy(Math.max(1, arrivalTimes.size() - 1));
@@ -136,12 +146,31 @@ final class UntracedCalls {
         watchTimesByCall.merge(name, watchTime, (earlier, later) -> Collections.max(List.of(earlier, later)));
     }
 
-    /** Records that this process or another has found {@code name} to be a background call. */
-    synchronized void addBackgroundCall(String name) {
+    /** Returns the background calls of all processes. */
+    synchronized List<String> listKnownCalls() {
+        return Stream.concat(backgroundCalls.stream(), adoptedCalls.stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Records that another process has found {@code name} to be a background call. */
+    synchronized void adoptBackgroundCall(String name) {
+        adoptedCalls.add(name);
+        if (watchTimesByCall.remove(name) != null) {
+            withdrawFailures(name);
+        }
+    }
+
+    private void withdrawFailures(String name) {
+        failures.explainByBackgroundCall(name);
+        invalidations.invalidateAnswers("the call " + name + " proved to be background traffic");
+    }
+
+    private synchronized void addBackgroundCall(String name) {
         discoveries.publishDiscovery(new Discovery.BackgroundCall(name));
         if (backgroundCalls.add(name) && watchTimesByCall.containsKey(name)) {
-            failures.explainByBackgroundCall(name);
-            invalidations.invalidateAnswers("the call " + name + " proved to be background traffic");
+            withdrawFailures(name);
         }
     }
 }
