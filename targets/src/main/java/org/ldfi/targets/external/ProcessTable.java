@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the descendants of a process, and the members of its session. {@link Process#descendants} reads the status of every process on the machine at least twice,
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
 public final class ProcessTable {
     private static final File PROC_DIRECTORY = new File("/proc");
     private static final boolean HAS_STAT_FILES = new File(PROC_DIRECTORY, "self/stat").exists();
+    private static final boolean HAS_CHILDREN_FILES = new File(PROC_DIRECTORY, "thread-self/children").exists();
 
     /** The pid, the command name, the state, and the ids of the parent, group and session fit in this prefix of a {@code stat} file. */
     private static final int STAT_PREFIX_BYTES = 128;
@@ -52,6 +54,30 @@ public final class ProcessTable {
             }
         }
         return tree.subList(1, tree.size());
+    }
+
+    /** Streams {@code process} and its descendants without a scan, where the kernel lists children. It may skip one while a sibling exits. */
+    public static Stream<ProcessHandle> streamTree(ProcessHandle process) {
+        if (!HAS_CHILDREN_FILES) {
+            return Stream.concat(Stream.of(process), process.descendants());
+        }
+        File[] threads = new File(PROC_DIRECTORY, process.pid() + "/task").listFiles();
+        return Stream.concat(
+                Stream.of(process),
+                Stream.ofNullable(threads)
+                        .flatMap(Arrays::stream)
+                        .flatMap(ProcessTable::readChildren)
+                        .flatMap(ProcessTable::streamTree));
+    }
+
+    private static Stream<ProcessHandle> readChildren(File threadDirectory) {
+        try (InputStream input = new FileInputStream(new File(threadDirectory, "children"))) {
+            return Arrays.stream(new String(input.readAllBytes(), StandardCharsets.ISO_8859_1).split(" ", -1))
+                    .filter(pid -> !pid.isEmpty())
+                    .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream());
+        } catch (IOException e) {
+            return Stream.of();
+        }
     }
 
     /** Returns the processes of the session that {@code leader} has or had. */

@@ -1,15 +1,16 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
-import java.util.Collections;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.targets.external.ProcessTable;
 import org.ldfi.targets.http.OutsideResources.TcpSocket;
 
 /** Finds, in Linux's {@code /proc}, the instance of one copy that has opened a connection to a proxy. Thread-safe. */
@@ -17,16 +18,13 @@ final class CallerProcesses {
     /** The kernel may skip a row of its table while other sockets close. */
     private static final int MAX_READ_COUNT = 4;
 
-    /** A crash looks up all open connections at once. No pair of ports is reused within this time. */
-    private static final long MAX_TABLE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_CACHED_SOCKET_COUNT = 100_000;
 
     private final Map<String, Integer> portsByInstance;
 
-    /** What has been read since {@link #socketTable}. */
-    private final Map<LoggedProcess, Set<String>> openSocketsByProcess = new HashMap<>();
+    /** The sockets of earlier reads, by their local and remote port. An entry is current if a process still holds its socket. */
+    private final Map<List<Integer>, String> socketNamesByPorts = new HashMap<>();
 
-    private List<TcpSocket> socketTable = List.of();
-    private long tableNanos;
     /** The visible processes that listen on the ports of instances, with those instances; null before the first search. */
     private @Nullable Map<ProcessHandle, Set<String>> instancesByServer;
 
@@ -43,70 +41,87 @@ final class CallerProcesses {
     synchronized @Nullable Boolean isCaller(
             String instance, int callerPort, int proxyPort, Map<String, LoggedProcess> processesByInstance) {
         try {
+            if (!processesByInstance.containsKey(instance) && hasSharedServer(instance)) {
+                return null;
+            }
+            String cachedName = socketNamesByPorts.get(List.of(callerPort, proxyPort));
+            Boolean isOwner = cachedName == null ? null : isOwner(instance, cachedName, processesByInstance);
+            if (isOwner != null) {
+                return isOwner;
+            }
+            String name = readSocketName(callerPort, proxyPort);
+            if (name == null) {
+                return null;
+            }
             LoggedProcess process = processesByInstance.get(instance);
-            if (process == null && hasSharedServer(instance)) {
-                return null;
+            Set<String> ownSockets = process == null ? Set.of() : listTreeSockets(process);
+            if (ownSockets.contains(name)
+                    || listServedInstances(ownSockets, listListeningSockets()).contains(instance)) {
+                return ownSockets.contains(name);
             }
-            Set<String> callerSockets = findSockets(callerPort, proxyPort);
-            if (callerSockets.isEmpty()) {
-                return null;
-            }
-            Set<String> ownSockets = process == null ? Set.of() : getOpenSockets(process);
-            if (!Collections.disjoint(ownSockets, callerSockets)) {
-                return true;
-            }
-            if (listServedInstances(ownSockets, socketTable).contains(instance)
-                    || processesByInstance.entrySet().stream()
-                            .filter(entry -> portsByInstance.containsKey(entry.getKey()))
-                            .map(entry -> getOpenSockets(entry.getValue()))
-                            .anyMatch(names -> !Collections.disjoint(names, callerSockets))) {
-                return false;
-            }
-            Set<String> callers = findServers().entrySet().stream()
-                    .filter(entry -> !Collections.disjoint(listOpenSockets(Stream.of(entry.getKey())), callerSockets))
-                    .flatMap(entry -> entry.getValue().stream())
-                    .collect(Collectors.toSet());
-            if (!callers.isEmpty()) {
-                return callers.contains(instance);
-            }
-            // A process of the system's own start command that has no port is a child of a server, or a separate
-            // consumer.
-            List<ProcessHandle> servers = findServers().entrySet().stream()
-                    .filter(entry -> entry.getValue().contains(instance))
-                    .map(Map.Entry::getKey)
-                    .toList();
-            boolean isOutsideCaller = processesByInstance.values().stream()
-                    .allMatch(other -> Collections.disjoint(getOpenSockets(other), callerSockets));
-            return (servers.isEmpty() || isOutsideCaller)
-                    ? null
-                    : !Collections.disjoint(
-                            listOpenSockets(servers.stream().flatMap(ProcessHandle::descendants)), callerSockets);
-        } catch (IOException e) {
+            return isOwner(instance, name, processesByInstance);
+        } catch (IOException | UncheckedIOException e) {
             return null;
         }
     }
 
-    private Set<String> findSockets(int callerPort, int proxyPort) throws IOException {
-        if (System.nanoTime() - tableNanos > MAX_TABLE_AGE_NANOS) {
-            socketTable = List.of();
+    /** Returns null unless a process of the system holds the socket {@code name}. */
+    private @Nullable Boolean isOwner(String instance, String name, Map<String, LoggedProcess> processesByInstance)
+            throws IOException {
+        String label = processesByInstance.entrySet().stream()
+                .filter(entry -> listTreeSockets(entry.getValue()).contains(name))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
+        if (label != null && portsByInstance.containsKey(label)) {
+            return label.equals(instance);
         }
-        for (int readCount = 0; ; readCount++) {
-            Set<String> names = socketTable.stream()
-                    .filter(socket -> socket.localPort() == callerPort && socket.remotePort() == proxyPort)
-                    .map(TcpSocket::name)
-                    .filter(name -> !name.equals(OutsideResources.CLOSED_SOCKET))
-                    .collect(Collectors.toSet());
-            if (!names.isEmpty() || readCount == MAX_READ_COUNT) {
-                return names;
-            }
-            socketTable = OutsideResources.listSockets();
-            tableNanos = System.nanoTime();
-            openSocketsByProcess.clear();
+        Set<String> callers = findServers().entrySet().stream()
+                .filter(entry -> listOpenSockets(Stream.of(entry.getKey())).contains(name))
+                .flatMap(entry -> entry.getValue().stream())
+                .collect(Collectors.toSet());
+        if (!callers.isEmpty()) {
+            return callers.contains(instance);
         }
+        // A process of the system's start command without a port is a server's child, or a separate consumer.
+        List<ProcessHandle> servers = findServers().entrySet().stream()
+                .filter(entry -> entry.getValue().contains(instance))
+                .map(Map.Entry::getKey)
+                .toList();
+        return (servers.isEmpty() || label == null)
+                ? null
+                : listOpenSockets(servers.stream().flatMap(ProcessTable::streamTree))
+                        .contains(name);
     }
 
-    private Set<String> getOpenSockets(LoggedProcess process) {
-        return openSocketsByProcess.computeIfAbsent(process, key -> listOpenSockets(key.streamHandles()));
+    /** Reads the kernel's tables only up to the connection: on a busy machine, the whole of them takes longer than a caller's timeout. */
+    private @Nullable String readSocketName(int callerPort, int proxyPort) throws IOException {
+        List<Integer> ports = List.of(callerPort, proxyPort);
+        if (socketNamesByPorts.size() > MAX_CACHED_SOCKET_COUNT) {
+            socketNamesByPorts.clear();
+        }
+        socketNamesByPorts.remove(ports);
+        for (int readCount = 0; readCount < MAX_READ_COUNT && !socketNamesByPorts.containsKey(ports); readCount++) {
+            OutsideResources.readSockets(socket -> {
+                if (!socket.name().equals(OutsideResources.CLOSED_SOCKET)) {
+                    socketNamesByPorts.put(List.of(socket.localPort(), socket.remotePort()), socket.name());
+                }
+                return !socketNamesByPorts.containsKey(ports);
+            });
+        }
+        return socketNamesByPorts.get(ports);
+    }
+
+    private static Set<String> listTreeSockets(LoggedProcess process) {
+        return listOpenSockets(
+                ProcessTable.streamTree(process.tree().getProcess().toHandle()));
+    }
+
+    /** The kernel lists these before all other sockets. */
+    private static List<TcpSocket> listListeningSockets() throws IOException {
+        List<TcpSocket> sockets = new ArrayList<>();
+        OutsideResources.readSockets(socket -> socket.isListening() && sockets.add(socket));
+        return sockets;
     }
 
     private boolean hasSharedServer(String instance) throws IOException {
@@ -117,9 +132,7 @@ final class CallerProcesses {
     private Map<ProcessHandle, Set<String>> findServers() throws IOException {
         Map<ProcessHandle, Set<String>> servers = instancesByServer;
         if (servers == null || !servers.keySet().stream().allMatch(ProcessHandle::isAlive)) {
-            List<TcpSocket> sockets = OutsideResources.listSockets().stream()
-                    .filter(TcpSocket::isListening)
-                    .toList();
+            List<TcpSocket> sockets = listListeningSockets();
             servers = new HashMap<>();
             for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
                 Set<String> served = listServedInstances(listOpenSockets(Stream.of(process)), sockets);

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.ldfi.targets.external.Descriptors;
 
@@ -82,14 +84,25 @@ final class OutsideResources {
         return names;
     }
 
-    static List<TcpSocket> listSockets() throws IOException {
+    private static List<TcpSocket> listSockets() throws IOException {
         List<TcpSocket> sockets = new ArrayList<>();
+        readSockets(sockets::add);
+        return sockets;
+    }
+
+    /** Passes the rows of the IPv4 table and then of the IPv6 table to {@code visitor}, each until it returns false. */
+    static void readSockets(Predicate<TcpSocket> visitor) throws IOException {
         for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
             if (Files.isReadable(table)) {
-                Files.readAllLines(table).stream().skip(1).map(TcpSocket::parse).forEach(sockets::add);
+                try (BufferedReader rows = Files.newBufferedReader(table)) {
+                    rows.readLine();
+                    String row = rows.readLine();
+                    while (row != null && visitor.test(TcpSocket.parse(row))) {
+                        row = rows.readLine();
+                    }
+                }
             }
         }
-        return sockets;
     }
 
     private void addConnections(Set<Integer> ownPorts) throws IOException {

@@ -102,6 +102,14 @@ final class InstanceProxy {
         endFuture.addListener(ended -> untracedConnections.remove(connection));
     }
 
+    /** Returns the connections of callers, if any of them carries messages without a trace id. Must not run on the event loop. */
+    List<Channel> listUntracedCallers() {
+        return eventLoop
+                .submit(() -> untracedConnections.isEmpty() ? List.<Channel>of() : List.copyOf(callers))
+                .syncUninterruptibly()
+                .getNow();
+    }
+
     /** Ends the sessions and subscriptions that crashed instances have with this one. Runs on the event loop. */
     void disconnectCrashedCallers() {
         List.copyOf(untracedConnections).stream()

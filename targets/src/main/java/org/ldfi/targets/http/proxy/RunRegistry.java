@@ -100,6 +100,11 @@ public final class RunRegistry {
                     .filter(instance -> instance.standingConnections.hasOpenConnection())
                     .forEach(instance -> instance.route.naming().recordBypass("", ""));
         }
+        if (plan.isExclusive() && plan.faults().countCrashes() > 0 && hasUntracedMessages()) {
+            // At the crash, the first lookups would stall the event loop.
+            instances.forEach(instance ->
+                    instance.listUntracedCallers().forEach(caller -> isCaller(instance.route.instance(), caller)));
+        }
         Run run = new Run(plan, runId);
         synchronized (this) {
             runsByKey.put(TraceContext.toKey(run.getTraceId()), run);

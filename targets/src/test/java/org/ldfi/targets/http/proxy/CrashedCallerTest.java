@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -60,6 +61,19 @@ class CrashedCallerTest {
         expectEnd(session);
         fixture.registry.removeRun(fixture.run);
         expectEnd(crashedCaller);
+    }
+
+    @Test
+    void firstLookupOfAnOpenSessionDoesNotStallTheProxies() throws Exception {
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        passText(database.connectCaller(), database.acceptCaller(), CommandNamesTest.formatResp("GET", "k"));
+        List<Thread> lookupThreads = new CopyOnWriteArrayList<>();
+        fixture.registry.setCallerLookup(
+                (instance, callerPort, proxyPort) -> !lookupThreads.add(Thread.currentThread()));
+
+        crashInstance(fixture);
+
+        assertThat(lookupThreads).first().isSameAs(Thread.currentThread());
     }
 
     @Test
