@@ -7,3 +7,4 @@
   the deletion of the backup. This replaces the list of the nodes that were absent from a recovery.
 - **Tests:** `RestoreGuardsIT.onlyTheOperatorDiscardsWhatWasAcknowledgedAfterARestore`, `RejoinRuleTest`, `RepairSimulationTest.restoreBehindAPartitionDiscardsNoLaterEntry`.
 - **Cost:** without a clock, a disk that lagged or was empty looks like one that was cut off. On separate machines, a restore on such a disk needs `recover --accept-data-loss`.
+- **Checked:** without the rule, the simulation loses entries at seeds 61 and 233. The fault scenario `restore_backup` needs no `recover`, since one machine holds all its logs.
