@@ -68,11 +68,14 @@ class RareCallsIT extends HttpTargetTestBase {
         });
         services.addService("a", "", call -> 200);
 
-        Evidence evidence = runExperiment(
-                services.createFactory("path: /", FakeServices.RESTART_MARKER_SERVICE), "error:a.post.x@1");
+        TargetFactory factory = services.createFactory("path: /", FakeServices.RESTART_MARKER_SERVICE);
 
-        assertThat(evidence.notes().flakiness()).isNull();
-        assertThat(judgeEvidence(evidence, "error:a.post.x@1")).isEqualTo(Outcome.VIOLATION);
+        // The search confirms a finding by a second experiment.
+        for (int count = 0; count < 2; count++) {
+            Evidence evidence = runExperiment(factory, "error:a.post.x@1");
+            assertThat(evidence.notes().flakiness()).isNull();
+            assertThat(judgeEvidence(evidence, "error:a.post.x@1")).isEqualTo(Outcome.VIOLATION);
+        }
     }
 
     /** Interrupts a campaign after its run without faults. The entry service needs only page 2. */

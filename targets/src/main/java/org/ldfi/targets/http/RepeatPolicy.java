@@ -199,10 +199,10 @@ final class RepeatPolicy {
                 .count();
     }
 
-    /** A failure that counts is never outvoted. With a routed crash, it gets as many runs to come again as a refutation has. */
+    /** A failure that counts is never outvoted. With a routed crash, or if an earlier experiment saw it, it gets as many runs to come again as a refutation has. */
     private @Nullable Decision decidePass(Plan plan, List<Sample> passes, int failureCount) {
         boolean hasCountedFailure = earlierFailureCount + failureCount > 0;
-        if (hasCountedFailure && !plan.hasRoutedCrash()) {
+        if (failureCount > 0 && !plan.hasRoutedCrash()) {
             return describeFlakiness();
         }
         if (passCountSinceFailure < Math.max(plan.passCount(), hasSeenFailure ? REFUTATION_PASS_COUNT : 0)) {

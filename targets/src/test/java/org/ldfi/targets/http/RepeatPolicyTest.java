@@ -82,7 +82,7 @@ class RepeatPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, p, flaky", "2, F2, failure"})
+    @CsvSource({"1, p44, flaky", "2, F2, failure"})
     void failuresOfAnEarlierSearchStillCount(int earlierFailureCount, String script, String expectedOutcome) {
         assertThat(runScript(script, 0, PLAN, createPolicy(earlierFailureCount)))
                 .isEqualTo(expectedOutcome);
