@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +63,12 @@ final class FormerIds {
      */
     Map<String, List<String>> findFormerIds(List<FindingRecord> earlierFindings, CampaignDirectory current) {
         boolean hasOtherSearch = baseline != null && isInferred(baseline) != isInferred(current);
-        Map<FindingRecord, List<FindingRecord>> candidates =
-                findCandidates(earlierFindings, current.readResult().findings(), hasOtherSearch);
-        BiPredicate<FindingRecord, FindingRecord> sharesSet =
-                baseline == null || candidates.isEmpty() ? (earlier, finding) -> false : compareSets(baseline, current);
+        MaskedNames names = MaskedNames.read(current);
+        Map<FindingRecord, List<FindingRecord>> candidates = findCandidates(
+                earlierFindings, names.addFormerIds(current.readResult().findings(), earlierFindings), hasOtherSearch);
+        BiPredicate<FindingRecord, FindingRecord> sharesSet = baseline == null || candidates.isEmpty()
+                ? (earlier, finding) -> false
+                : compareSets(baseline, current, names);
         Map<String, List<String>> formerIdsById = new HashMap<>();
         candidates.forEach((finding, matches) -> formerIdsById.put(
                 finding.id(),
@@ -80,7 +83,7 @@ final class FormerIds {
     boolean isRenamedRerun(FindingRecord earlier, FindingRecord rerun) {
         return isSuccessor(earlier, rerun)
                 && (isSameRun(earlier, rerun)
-                        || hasSameOrigin(earlier, rerun)
+                        || hasSameOrigin(earlier, rerun, UnaryOperator.identity())
                         || rerun.faults().faults().stream()
                                 .allMatch(fault -> fault.kind().isOnAttempt()));
     }
@@ -128,8 +131,8 @@ final class FormerIds {
      * origin.
      */
     private BiPredicate<FindingRecord, FindingRecord> compareSets(
-            CampaignDirectory baseline, CampaignDirectory current) {
-        FailingSetDiagram earlierSets = baseline.readFailingSets();
+            CampaignDirectory baseline, CampaignDirectory current, MaskedNames names) {
+        FailingSetDiagram earlierSets = names.maskSets(baseline.readFailingSets());
         FailingSetDiagram sets = current.readFailingSets().withoutRequests();
         DiagramBuilder commonSets = new DiagramBuilder();
         commonSets.addDiagram(sets);
@@ -148,16 +151,18 @@ final class FormerIds {
         Set<String> idsWithAttemptSets = listIdsWithAttemptSets(sets);
         return (earlier, finding) -> idsWithAttemptSets.contains(finding.id())
                 ? idPairs.contains(earlier.id() + finding.id())
-                : hasSameOrigin(earlier, finding)
+                : hasSameOrigin(earlier, finding, names.digests()::replaceValues)
                         && earlierSets.findSubsets(finding.faults()).stream()
                                 .anyMatch(set -> set.findingId().equals(earlier.id()));
     }
 
     /** A cause of an earlier release lacks the endpoint, and may mask the step. Its diagnosis has both, as the names of calls. */
-    private boolean hasSameOrigin(FindingRecord earlier, FindingRecord finding) {
-        Set<String> names = new HashSet<>(List.of("", earlier.cause().subject()));
+    private boolean hasSameOrigin(FindingRecord earlier, FindingRecord finding, UnaryOperator<String> masker) {
+        Set<String> names =
+                new HashSet<>(List.of("", masker.apply(earlier.cause().subject())));
         diagnoses.findDiagnosis(earlier).stream()
                 .flatMap(diagnosis -> diagnosis.listOriginPath().stream())
+                .map(masker)
                 .forEach(label -> names.addAll(List.of(SpanNames.getCallName(label), SpanNames.maskUrlIds(label))));
         return !earlier.cause().hasEarlierFormat()
                 || (names.contains(finding.cause().endpoint())
@@ -181,7 +186,7 @@ final class FormerIds {
                 && earlier.evidenceDigest().equals(finding.evidenceDigest());
     }
 
-    private static Stream<String> streamIds(FindingRecord finding) {
+    static Stream<String> streamIds(FindingRecord finding) {
         return Stream.concat(Stream.of(finding.id()), finding.cause().listFormerIds().stream());
     }
 
