@@ -1,5 +1,6 @@
 package org.ldfi.lineage;
 
+import org.ldfi.model.ExceededMaximum;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.ldfi.model.Cause;
@@ -46,7 +47,12 @@ public final class ClientResult {
                     ? cause.refine("", maskResult(cause.subject()), maskResult(reason))
                     : cause;
         }
-        return reason.equals(path.nodes().get(0).getResult()) ? cause : addResult(cause, reason);
+        String rootResult = path.nodes().get(0).getResult();
+        if (reason.equals(rootResult)) {
+            return cause;
+        }
+        String firstFailure = ExceededMaximum.removeCounters(reason);
+        return ExceededMaximum.addCounter(firstFailure.equals(ExceededMaximum.removeCounters(rootResult)) ? cause : addResult(cause, firstFailure), reason);
     }
 
     /** Replaces each token that may vary between the runs of one defect by an underscore. */

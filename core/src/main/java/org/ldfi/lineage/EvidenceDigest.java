@@ -51,7 +51,7 @@ final class EvidenceDigest {
                 .orElse(-1);
         List<SpanNode> tests = root.children.stream()
                 .filter(child -> child.getStage() > failedStage
-                        && child.getName().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX))
+                        && SpanKind.CounterTest.isMeshBound(child.getName()))
                 .toList();
         Span withoutTests = span.withPosition(span.id(), span.parent(), span.childCount() - tests.size());
         return hashSpan(root.positionHash, span)

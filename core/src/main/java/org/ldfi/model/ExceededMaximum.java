@@ -13,18 +13,27 @@ public final class ExceededMaximum {
 
     private static final String SEPARATOR = "; with an excess of counter ";
 
+    /** Precedes the counters that miss their minima after another counter's check has failed. */
+    private static final String MINIMA_SEPARATOR = "; too low a count of ";
+
     private ExceededMaximum() {}
 
     public static String appendCounter(String text, String counter) {
         return text + SEPARATOR + counter;
     }
 
-    public static String appendCounters(String text, List<String> counters) {
-        return counters.isEmpty() ? text : appendCounter(text, String.join(", ", counters));
+    /** Returns {@code result}, the first failure of a run, with the further counters that are below and above their bounds. */
+    public static String appendCounters(String result, List<String> lowCounters, List<String> highCounters) {
+        String text = lowCounters.isEmpty() ? result : result + MINIMA_SEPARATOR + String.join(", ", lowCounters);
+        return highCounters.isEmpty() ? text : appendCounter(text, String.join(", ", highCounters));
     }
 
     public static String removeCounters(String text) {
-        int index = text.lastIndexOf(SEPARATOR);
+        return removeSuffix(removeSuffix(text, SEPARATOR), MINIMA_SEPARATOR);
+    }
+
+    private static String removeSuffix(String text, String separator) {
+        int index = text.lastIndexOf(separator);
         return index < 0 ? text : text.substring(0, index);
     }
 
@@ -33,14 +42,13 @@ public final class ExceededMaximum {
         return index < 0 ? Optional.empty() : Optional.of(text.substring(index + SEPARATOR.length()));
     }
 
-    /** Returns {@code entryCause} with the counter that {@code rootResult} names, if any. */
+    /** Returns {@code entryCause} with the further counters that {@code rootResult} names, if any. */
     public static Cause addCounter(Cause entryCause, String rootResult) {
+        String minima = removeSuffix(rootResult, SEPARATOR).substring(removeCounters(rootResult).length());
+        Cause cause = minima.isEmpty() ? entryCause : entryCause.refineResult(minima.substring("; ".length()));
         return findCounter(rootResult)
-                .map(counter -> entryCause.refine(
-                        entryCause.service(),
-                        entryCause.subject(),
-                        appendCounter(removeCounter(entryCause).mechanism(), counter)))
-                .orElse(entryCause);
+                .map(counter -> cause.refine(cause.service(), cause.subject(), appendCounter(removeCounters(cause.mechanism()), counter)))
+                .orElse(cause);
     }
 
     /** Returns the cause that the entry's failure has alone, which is {@code cause} itself if it names no counter. */

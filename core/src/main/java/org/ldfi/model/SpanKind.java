@@ -64,6 +64,13 @@ public sealed interface SpanKind {
     record CounterTest(String key, int atLeast, boolean isFinal) implements SpanKind {
         /** Starts the name of the final test of a mesh's maximum, which also runs after a failed entry. */
         public static final String MAXIMUM_PREFIX = "(max)";
+
+        public static final String MINIMUM_PREFIX = "(min)";
+
+        /** Returns whether {@code spanName} is that of a mesh's final test of a minimum or a maximum. */
+        public static boolean isMeshBound(String spanName) {
+            return spanName.startsWith(MAXIMUM_PREFIX) || spanName.startsWith(MINIMUM_PREFIX);
+        }
     }
 
     /** Tests whether the request's attribute {@code key} is one of {@code values}. */

@@ -117,21 +117,62 @@ class AcceptanceScopeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"guarded", "whole-run"})
-    void acceptedExcessOfOneCounterDoesNotCoverThatOfAnother(String search) {
+    @ValueSource(strings = {"--search=guarded", "--search=whole-run", "--evidence=plain --search=whole-run", "--evidence=plain --search=inferred"})
+    void acceptedExcessOfOneCounterDoesNotCoverThatOfAnother(String options) {
         String mesh = """
                 version: 1
                 entry: {call: shop.pay, attempts: 2, timeout_ms: 900}
                 expect: {counters: {beacons: {max: 1}, charges: {max: 1}}}
                 services: {shop: {replicas: 2, endpoints: {pay: {steps: [{increment: beacons}, {increment: charges%s}]}}}}
                 """;
-        Run monday = campaigns.runMesh(
-                "monday", mesh.formatted(", when: {counter: charges, below: 1}"), "--max-faults=1", "--search", search);
+        Object[] arguments = ("--max-faults=1 " + options).split(" ");
+Run monday = campaigns.runMesh(
+                "monday", mesh.formatted(", when: {counter: charges, below: 1}"), arguments);
 
-        Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(""), "--max-faults=1", "--search", search);
+        Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(""), arguments);
 
         reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS);
         assertThat(tuesday.readProblems()).map(Problem::title).contains("Counter charges ends above its maximum");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--search=whole-run", "--search=inferred", "--time-noise=5"})
+    void acceptedExcessInAFailedRequestDoesNotCoverASecondCounterWithPlainEvidence(String option) {
+        String mesh = """
+                version: 1
+                entry: {call: shop.pay, attempts: 2, timeout_ms: 900}
+                expect: {counters: {beacons: {max: 1}, charges: {min: 1, max: %d}}}
+                services:
+                  shop: {endpoints: {pay: {steps: [{increment: beacons}, {increment: charges}, {call: bank.get, timeout_ms: 50}]}}}
+                  bank: {endpoints: {get: {}}}
+                """;
+        Object[] arguments = {"--max-faults=1", "--include=crash:bank.0", "--evidence=plain", option};
+        Run monday = campaigns.runMesh("monday", mesh.formatted(2), arguments);
+
+        Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(1), arguments);
+
+        reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS);
+        execute("replay", tuesday.path(), listFindingIds(tuesday).get(0)).assertExitCode(ExitCode.OK);
+    }
+
+@ParameterizedTest
+    @ValueSource(strings = {"--search=guarded", "--evidence=plain --search=whole-run", "--evidence=plain --search=inferred"})
+    void acceptedExcessOfOneCounterDoesNotCoverTheMissedMinimumOfAnother(String options) {
+        String mesh = """
+                version: 1
+                entry: {call: shop.pay, timeout_ms: 900}
+                expect: {counters: {beacons: {max: 0}, charges: {min: %d, max: 1}}}
+                services:
+                  shop:
+                    endpoints: {pay: {steps: [{call: bank.charge, timeout_ms: 50, fallback: {increment: beacons}}]}}
+                  bank: {endpoints: {charge: {steps: [{increment: charges}]}}}
+                """;
+        Object[] arguments = ("--max-faults=1 --include=crash:bank.0 " + options).split(" ");
+        Run monday = campaigns.runMesh("monday", mesh.formatted(0), arguments);
+
+        Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(1), arguments);
+
+        assertThat(reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS).out()).contains("charges");
     }
 
     @Test

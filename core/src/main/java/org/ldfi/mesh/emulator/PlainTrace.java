@@ -70,7 +70,8 @@ final class PlainTrace {
         roots.subList(1, roots.size()).sort(SIBLING_ORDER);
         addSpans(roots.get(0), Span.NO_PARENT);
         roots.subList(1, roots.size()).forEach(orphan -> addSpans(orphan, LOST_PARENT));
-        String reason = evidence.reason() == null ? null : spans.get(0).result();
+        // Unlike the root's reported result, the reason names every counter that is out of its bounds.
+        String reason = evidence.reason() == null ? null : result;
         return new Evidence(evidence.passed(), reason, null, false, false, spans);
     }
 

@@ -14,7 +14,7 @@ import org.ldfi.model.SpanKind;
 
 /**
  * The client of one run, whose span is the root. Its result is {@code pass} or the first of {@code export NAME},
- * {@code report NAME}, {@code entry RESULT} and {@code counter NAME} that applies. After a failed request or check, the other
+ * {@code report NAME}, {@code entry RESULT} and {@code counter NAME} that applies. After a failed request, the
  * counters need not reach their minima, but must keep their {@linkplain ExceededMaximum maxima}.
  */
 public final class Client {
@@ -98,11 +98,12 @@ public final class Client {
                 !host.getMesh().getMesh().expectation().results().contains(entryResult);
         String result = hasEntryFailed ? Results.ENTRY_PREFIX + entryResult.getLabel() : Results.PASS;
         String reason = hasEntryFailed ? "entry result is " + entryResult.getLabel() : null;
-        List<String> exceededCounters = new ArrayList<>(0);
+        List<String> lowCounters = new ArrayList<>(0);
+List<String> highCounters = new ArrayList<>(0);
         for (int index = 0; finalCounters != null && index < plan.checks().size(); index++) {
             ClientPlan.CounterCheck check = plan.checks().get(index);
             SpanKind.CounterTest kind = check.test().kind();
-            if (reason != null && (check.isMinimum() || result.equals(ExceededMaximum.COUNTER_PREFIX + kind.key()))) {
+            if ((hasEntryFailed && check.isMinimum()) || result.equals(ExceededMaximum.COUNTER_PREFIX + kind.key())) {
                 continue;
             }
             int value = finalCounters.applyAsInt(check.test().counter().index());
@@ -110,14 +111,14 @@ public final class Client {
                 if (reason == null) {
                     result = ExceededMaximum.COUNTER_PREFIX + kind.key();
                 } else {
-                    exceededCounters.add(kind.key());
+                    (check.isMinimum() ? lowCounters : highCounters).add(kind.key());
                 }
                 reason = (reason == null ? "" : reason + ", and ") + "counter " + kind.key() + " is " + value
                         + ", expected "
                         + (check.isMinimum() ? "at least " + kind.atLeast() : "at most " + (kind.atLeast() - 1));
             }
         }
-        root.recordSpan(endMs, ExceededMaximum.appendCounters(result, exceededCounters));
+        root.recordSpan(endMs, ExceededMaximum.appendCounters(result, lowCounters, highCounters));
         return reason;
     }
 }

@@ -63,6 +63,9 @@ class PlainEmulatorTest {
                         .isEqualTo(checked.judgement().outcome());
                 assertThat(plain.run(experiment)).isEqualTo(evidence);
                 assertPlain(evidence);
+                if (evidence.reason() != null) {
+                    assertThat(evidence.reason()).isEqualTo(Objects.requireNonNull(checked.root()).getResult());
+                }
                 List<Fault> points = new ArrayList<>(InjectionPoints.collectPoints(
                         Objects.requireNonNull(checked.root()), FaultKind.DEFAULTS, point -> true));
                 faults = points.isEmpty() ? faults : faults.with(points.get(random.nextInt(points.size())));
@@ -91,10 +94,10 @@ class PlainEmulatorTest {
 
     private static void assertPlain(Evidence evidence) {
         assertThat(evidence.structured() || evidence.attributesTraced()).isFalse();
-        String reason = Objects.toString(evidence.reason());
-        if (reason.contains("counter")) {
+        String result = evidence.spans().get(0).result();
+        if (result.contains("counter")) {
             assertThat(evidence.promises().checkKeys())
-                    .contains(reason.substring(reason.indexOf("counter ") + "counter ".length()));
+                    .contains(result.substring(result.indexOf("counter ") + "counter ".length()));
         }
         for (Span span : evidence.spans()) {
             assertThat(span.stage()).isZero();

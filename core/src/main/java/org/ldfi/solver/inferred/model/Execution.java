@@ -30,6 +30,8 @@ public final class Execution {
     String checkResult;
     /** For a failed client of a whole run: what the final check adds to its result in the cause. No span shows it. */
     String checkSuffix = "";
+    /** For the client of a mesh: names the counters that are out of their bounds besides the first failure. */
+    String boundsSuffix = "";
 
     /** An attempt that the handler decided to make. Times are absolute. */
     public static final class Attempt {

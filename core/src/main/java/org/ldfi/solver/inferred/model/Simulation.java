@@ -1,5 +1,6 @@
 package org.ldfi.solver.inferred.model;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -51,6 +52,26 @@ public final class Simulation {
             check = runFinalTest(client, branch) ? branch.ifTrue() : branch.ifFalse();
         }
         client.checkResult = ((FinalCheck.Verdict) check).result();
+        if (client.checkResult.startsWith(ExceededMaximum.COUNTER_PREFIX)) {
+            checkFurtherBounds(client, client.checkResult);
+        }
+    }
+
+    /** Tests the bounds of a mesh other than {@code firstFailure}. The passing path of its final check has all of them. */
+    private void checkFurtherBounds(Execution client, String firstFailure) {
+        List<String> lowCounters = new ArrayList<>();
+        List<String> highCounters = new ArrayList<>();
+        FinalCheck check = client.site.getHandler().getFinalCheck();
+        while (check instanceof FinalCheck.Branch branch && SpanKind.CounterTest.isMeshBound(branch.name())) {
+            boolean isMaximum = branch.name().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX);
+            if ((isMaximum || client.value.equals(Results.PASS))
+                    && !firstFailure.equals(ExceededMaximum.COUNTER_PREFIX + branch.test().key())
+                    && evaluateTest(client, branch.name(), branch.test(), Long.MAX_VALUE) == isMaximum) {
+                (isMaximum ? highCounters : lowCounters).add(branch.test().key());
+            }
+            check = isMaximum ? branch.ifFalse() : branch.ifTrue();
+        }
+        client.boundsSuffix = ExceededMaximum.appendCounters("", lowCounters, highCounters);
     }
 
     private void checkAfterFailure(Execution client) {
@@ -73,7 +94,8 @@ public final class Simulation {
             } else if (runFinalTest(client, branch)) {
                 client.checkResult = ExceededMaximum.appendCounter(
                         client.value, branch.test().key());
-                return;
+checkFurtherBounds(client, client.value);
+return;
             } else {
                 check = branch.ifFalse();
             }
