@@ -1,9 +1,9 @@
 package org.ldfi.lineage;
 
-import org.ldfi.model.ExceededMaximum;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.ldfi.model.Cause;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Results;
 
 /**
@@ -52,13 +52,24 @@ public final class ClientResult {
             return cause;
         }
         String firstFailure = ExceededMaximum.removeCounters(reason);
-        return ExceededMaximum.addCounter(firstFailure.equals(ExceededMaximum.removeCounters(rootResult)) ? cause : addResult(cause, firstFailure), reason);
+        return ExceededMaximum.addCounter(
+                firstFailure.equals(ExceededMaximum.removeCounters(rootResult))
+                        ? cause
+                        : addResult(cause, firstFailure),
+                reason);
     }
 
     /** Replaces each token that may vary between the runs of one defect by an underscore. */
     public static String maskResult(String result) {
         return TOKEN.matcher(result)
-                .replaceAll(token -> VARYING_TOKEN.matcher(token.group()).matches() ? "_" : "$0")
+                .replaceAll(token -> VARYING_TOKEN.matcher(token.group()).matches()
+                                && !EvidenceChecker.ZERO_COUNT
+                                        .matcher(result)
+                                        .useTransparentBounds(true)
+                                        .region(token.start(), result.length())
+                                        .lookingAt()
+                        ? "_"
+                        : "$0")
                 .replaceAll("\\s+", " ");
     }
 }

@@ -1,10 +1,12 @@
 package org.ldfi.lineage;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
@@ -30,6 +32,10 @@ public final class EvidenceChecker {
     private static final Pattern WRONG_STATUS = Pattern.compile("the response has status [123][0-9]{2}");
     private static final Pattern LATER_STEP = Pattern.compile(" in (step (?!1 )[0-9]+) of [0-9]+");
 
+    /** A 0 that is no part of a name, a decimal, a time or a duration. */
+    static final Pattern ZERO_COUNT =
+            Pattern.compile("(?<![\\w.:@#/-])0(?![.:-]?\\w| ?(?:[mun]?s|(?:milli)?seconds)\\b)");
+
     private EvidenceChecker() {}
 
     public static CheckedEvidence checkEvidence(Experiment experiment, Evidence evidence) {
@@ -54,7 +60,8 @@ public final class EvidenceChecker {
         } else {
             String reason = getReason(evidence).isEmpty() ? root.getResult() : getReason(evidence);
             judgement = createJudgement(
-                    addEntryEndpoint(findViolationCause(evidence, root, reason), evidence, root),
+                    addZeroCounts(
+                            addEntryEndpoint(findViolationCause(evidence, root, reason), evidence, root), root, reason),
                     reason,
                     tree,
                     evidence);
@@ -156,6 +163,21 @@ public final class EvidenceChecker {
         return root.getKind() instanceof SpanKind.Internal internal && internal.input() != null
                 ? refined.refineEndpoint((stepName + " " + internal.input()).strip())
                 : refined;
+    }
+
+    /** A check that prints a count of 0 reports lost work, and with a larger count repeated work, so the cause keeps the zeros. */
+    private static Cause addZeroCounts(Cause cause, TraceNode root, String reason) {
+        String effect = removeNonzeroNumbers(reason);
+        return root.getResult().equals(Results.CHECK_FAILED)
+                ? cause.refine(
+                        cause.service(), cause.subject(), cause.mechanism().replace(removeNumbers(reason), effect))
+                : cause;
+    }
+
+    private static String removeNonzeroNumbers(String reason) {
+        return Arrays.stream(ZERO_COUNT.split(reason, -1))
+                .map(EvidenceChecker::removeNumbers)
+                .collect(Collectors.joining("0"));
     }
 
     /** Returns {@code reason} without its numbers, but for a status below 400, which is a wrong answer and not an error. */

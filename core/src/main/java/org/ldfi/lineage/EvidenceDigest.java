@@ -50,8 +50,7 @@ final class EvidenceDigest {
                 .max()
                 .orElse(-1);
         List<SpanNode> tests = root.children.stream()
-                .filter(child -> child.getStage() > failedStage
-                        && SpanKind.CounterTest.isMeshBound(child.getName()))
+                .filter(child -> child.getStage() > failedStage && SpanKind.CounterTest.isMeshBound(child.getName()))
                 .toList();
         Span withoutTests = span.withPosition(span.id(), span.parent(), span.childCount() - tests.size());
         return hashSpan(root.positionHash, span)

@@ -44,10 +44,12 @@ public final class ExceededMaximum {
 
     /** Returns {@code entryCause} with the further counters that {@code rootResult} names, if any. */
     public static Cause addCounter(Cause entryCause, String rootResult) {
-        String minima = removeSuffix(rootResult, SEPARATOR).substring(removeCounters(rootResult).length());
+        String minima = removeSuffix(rootResult, SEPARATOR)
+                .substring(removeCounters(rootResult).length());
         Cause cause = minima.isEmpty() ? entryCause : entryCause.refineResult(minima.substring("; ".length()));
         return findCounter(rootResult)
-                .map(counter -> cause.refine(cause.service(), cause.subject(), appendCounter(removeCounters(cause.mechanism()), counter)))
+                .map(counter -> cause.refine(
+                        cause.service(), cause.subject(), appendCounter(removeCounters(cause.mechanism()), counter)))
                 .orElse(cause);
     }
 

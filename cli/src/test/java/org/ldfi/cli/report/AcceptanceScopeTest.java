@@ -67,6 +67,15 @@ class AcceptanceScopeTest {
     }
 
     @Test
+    void acceptedCountOfZeroInAResultDoesNotCoverACountOfTwo() {
+        Run lost = runCommand("lost", RESULT_TARGET.formatted("charged 0 times"), "whole-run");
+
+        Run repeated = runCommand("repeated", RESULT_TARGET.formatted("charged 2 times"), "whole-run");
+
+        reportWithAcceptances(repeated, lost).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
     void timesIdsAndFaultKindsInAResultDoNotChangeTheId() {
         Run monday = runCommand(
                 "monday",
@@ -117,7 +126,13 @@ class AcceptanceScopeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"--search=guarded", "--search=whole-run", "--evidence=plain --search=whole-run", "--evidence=plain --search=inferred"})
+    @ValueSource(
+            strings = {
+                "--search=guarded",
+                "--search=whole-run",
+                "--evidence=plain --search=whole-run",
+                "--evidence=plain --search=inferred"
+            })
     void acceptedExcessOfOneCounterDoesNotCoverThatOfAnother(String options) {
         String mesh = """
                 version: 1
@@ -126,8 +141,7 @@ class AcceptanceScopeTest {
                 services: {shop: {replicas: 2, endpoints: {pay: {steps: [{increment: beacons}, {increment: charges%s}]}}}}
                 """;
         Object[] arguments = ("--max-faults=1 " + options).split(" ");
-Run monday = campaigns.runMesh(
-                "monday", mesh.formatted(", when: {counter: charges, below: 1}"), arguments);
+        Run monday = campaigns.runMesh("monday", mesh.formatted(", when: {counter: charges, below: 1}"), arguments);
 
         Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(""), arguments);
 
@@ -155,8 +169,9 @@ Run monday = campaigns.runMesh(
         execute("replay", tuesday.path(), listFindingIds(tuesday).get(0)).assertExitCode(ExitCode.OK);
     }
 
-@ParameterizedTest
-    @ValueSource(strings = {"--search=guarded", "--evidence=plain --search=whole-run", "--evidence=plain --search=inferred"})
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"--search=guarded", "--evidence=plain --search=whole-run", "--evidence=plain --search=inferred"})
     void acceptedExcessOfOneCounterDoesNotCoverTheMissedMinimumOfAnother(String options) {
         String mesh = """
                 version: 1
@@ -172,7 +187,10 @@ Run monday = campaigns.runMesh(
 
         Run tuesday = campaigns.runMesh("tuesday", mesh.formatted(1), arguments);
 
-        assertThat(reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS).out()).contains("charges");
+        assertThat(reportWithAcceptances(tuesday, monday)
+                        .assertExitCode(ExitCode.FINDINGS)
+                        .out())
+                .contains("charges");
     }
 
     @Test

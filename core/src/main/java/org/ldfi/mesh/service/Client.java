@@ -99,7 +99,7 @@ public final class Client {
         String result = hasEntryFailed ? Results.ENTRY_PREFIX + entryResult.getLabel() : Results.PASS;
         String reason = hasEntryFailed ? "entry result is " + entryResult.getLabel() : null;
         List<String> lowCounters = new ArrayList<>(0);
-List<String> highCounters = new ArrayList<>(0);
+        List<String> highCounters = new ArrayList<>(0);
         for (int index = 0; finalCounters != null && index < plan.checks().size(); index++) {
             ClientPlan.CounterCheck check = plan.checks().get(index);
             SpanKind.CounterTest kind = check.test().kind();

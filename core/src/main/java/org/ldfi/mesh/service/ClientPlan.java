@@ -30,7 +30,10 @@ record ClientPlan(Plan entry, @Nullable TelemetryPlan telemetry, List<CounterChe
             Counter counter = counters.apply(bound.counter());
             Integer max = bound.max();
             if (bound.min() > 0) {
-                checks.add(new CounterCheck(SpanKind.CounterTest.MINIMUM_PREFIX + bound.counter(), counter.createTest(bound.min(), true), true));
+                checks.add(new CounterCheck(
+                        SpanKind.CounterTest.MINIMUM_PREFIX + bound.counter(),
+                        counter.createTest(bound.min(), true),
+                        true));
             }
             if (max != null) {
                 checks.add(new CounterCheck(

@@ -64,7 +64,8 @@ class PlainEmulatorTest {
                 assertThat(plain.run(experiment)).isEqualTo(evidence);
                 assertPlain(evidence);
                 if (evidence.reason() != null) {
-                    assertThat(evidence.reason()).isEqualTo(Objects.requireNonNull(checked.root()).getResult());
+                    assertThat(evidence.reason())
+                            .isEqualTo(Objects.requireNonNull(checked.root()).getResult());
                 }
                 List<Fault> points = new ArrayList<>(InjectionPoints.collectPoints(
                         Objects.requireNonNull(checked.root()), FaultKind.DEFAULTS, point -> true));

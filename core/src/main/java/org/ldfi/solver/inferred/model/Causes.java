@@ -41,14 +41,21 @@ public final class Causes {
     public static Cause findCause(Execution client) {
         if (!client.value.equals(Results.PASS)) {
             return ExceededMaximum.addCounter(
-                    ClientResult.addResult(new Causes(client).followResult(), client.value + client.checkSuffix), client.boundsSuffix);
+                    ClientResult.addResult(new Causes(client).followResult(), client.value + client.checkSuffix),
+                    client.boundsSuffix);
         }
         if (client.finalTests.isEmpty()) {
             return new Cause(Outcome.VIOLATION, "", "final check", "returned " + client.getValue());
         }
         Trace.CounterAccess last = client.finalTests.get(client.finalTests.size() - 1);
         String relation = last.value().equals(Results.TRUE) ? "final count at least " : "final count below ";
-        return ExceededMaximum.addCounter(new Cause(Outcome.VIOLATION, "", last.operation().key(), relation + last.operation().atLeast()), client.boundsSuffix);
+        return ExceededMaximum.addCounter(
+                new Cause(
+                        Outcome.VIOLATION,
+                        "",
+                        last.operation().key(),
+                        relation + last.operation().atLeast()),
+                client.boundsSuffix);
     }
 
     private Cause followResult() {

@@ -65,7 +65,8 @@ public final class Simulation {
         while (check instanceof FinalCheck.Branch branch && SpanKind.CounterTest.isMeshBound(branch.name())) {
             boolean isMaximum = branch.name().startsWith(SpanKind.CounterTest.MAXIMUM_PREFIX);
             if ((isMaximum || client.value.equals(Results.PASS))
-                    && !firstFailure.equals(ExceededMaximum.COUNTER_PREFIX + branch.test().key())
+                    && !firstFailure.equals(
+                            ExceededMaximum.COUNTER_PREFIX + branch.test().key())
                     && evaluateTest(client, branch.name(), branch.test(), Long.MAX_VALUE) == isMaximum) {
                 (isMaximum ? highCounters : lowCounters).add(branch.test().key());
             }
@@ -94,8 +95,8 @@ public final class Simulation {
             } else if (runFinalTest(client, branch)) {
                 client.checkResult = ExceededMaximum.appendCounter(
                         client.value, branch.test().key());
-checkFurtherBounds(client, client.value);
-return;
+                checkFurtherBounds(client, client.value);
+                return;
             } else {
                 check = branch.ifFalse();
             }
