@@ -32,11 +32,28 @@ class DeploymentIT extends CampaignTestBase {
         Files.writeString(directory.resolve("load-and-deploy.sh"), "cat ../flags; : >../flags");
         String services = formatService("front", "stale_value $(sh ../load-and-deploy.sh)", 1)
                 + formatService("store", "leaf", 1) + "stateless: true\ncopies: 1\nbuild_id: wc -c ../flags";
+
+        assertOneFurtherStart(services);
+    }
+
+    @Test
+    void aNamedFileThatIsDeployedDuringTheFirstStartGivesEveryAnswer() throws IOException {
+        Files.writeString(directory.resolve("flags.txt"), "--fixed");
+        Files.writeString(directory.resolve("load-and-deploy.sh"), "cat $1; [ ! -s $1 ] || : >$1");
+        String services = formatService("front", "stale_value $(sh ../load-and-deploy.sh ../flags.txt)", 1)
+                + formatService("store", "leaf", 1) + "stateless: true\ncopies: 1";
+
+        assertOneFurtherStart(services);
+    }
+
+    /** Asserts that a first campaign starts both services once more than a second one, during which nothing is deployed. */
+    private void assertOneFurtherStart(String services) throws IOException {
         Path startLog = directory.resolve("starts.log");
 
         runCampaign("out", services, "--fault-kinds=crash");
         int startCount = Files.readAllLines(startLog).size();
         Files.delete(startLog);
+        Files.delete(directory.resolve("count"));
         runCampaign("control", services, "--fault-kinds=crash");
 
         assertThat(startCount).isEqualTo(Files.readAllLines(startLog).size() + 2);

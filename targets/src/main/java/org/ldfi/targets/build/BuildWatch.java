@@ -24,7 +24,7 @@ import org.ldfi.targets.external.ShellCommand;
  *
  * <p>A build is what the target reports of itself, and the content of every file that its commands name. If it reports no
  * version, the code near those files counts too. A file that is written before the first answer is the target's own
- * output, such as a compiled program or a database, which each start or run may write again. A command
+ * output, such as a compiled program or a database, which each start or run may write again. A target
  * {@linkplain #confirmStart starts again} to tell that from a deployment.
  */
 public final class BuildWatch {
@@ -42,7 +42,7 @@ public final class BuildWatch {
     private final Map<Path, Long> startTimesMs = new HashMap<>();
 
     private final Set<Path> rewrittenFiles = new HashSet<>();
-    private int generation;
+    private volatile int generation;
     private boolean watchesNamedFiles;
     private boolean watchesCode;
     private @Nullable String change;
@@ -62,7 +62,7 @@ public final class BuildWatch {
     /** Call it before a process starts. Returns the generation for {@link #confirmStart}. */
     public synchronized int beginStart() {
         if (generation == 0) {
-            generation++;
+            generation = 1;
             Stream.concat(NamedPaths.findPaths(commands).values().stream(), findCode().stream())
                     .filter(Files::isRegularFile)
                     .forEach(path -> startTimesMs.put(path, path.toFile().lastModified()));
@@ -80,7 +80,7 @@ public final class BuildWatch {
                     .filter(path -> !isInput(path))
                     .toList();
             if (rewrittenFiles.addAll(writtenFiles)) {
-                generation++;
+                generation = startGeneration + 1;
                 startTimesMs.replaceAll((path, timeMs) -> path.toFile().lastModified());
                 // The next write must get another modification time.
                 new CompletableFuture<Boolean>()
@@ -91,6 +91,18 @@ public final class BuildWatch {
             }
         }
         return startGeneration == generation;
+    }
+
+    /** Returns the generation of the processes whose answers count. */
+    public int getGeneration() {
+        return generation;
+    }
+
+    /** Takes the files that were written since {@code startTimeMs}, while no process of the target ran, for the output of a build. */
+    public synchronized void recordBuildOutput(long startTimeMs) {
+        startTimesMs
+                .keySet()
+                .removeIf(path -> !isInput(path) && path.toFile().lastModified() >= startTimeMs - CLOCK_TICK_MS);
     }
 
     /** Records that the target reports {@code id} as its {@code name}, such as {@code build_id}. */

@@ -24,6 +24,9 @@ final class NamedPaths {
     /** Splits a word such as {@code --config=a.json}, a class path, or a nested command. */
     private static final Pattern PATH_SEPARATOR = Pattern.compile("[\\p{ASCII}&&[^\\w./+@-]]+");
 
+    /** These files change by themselves, and link to the directories of every process. */
+    private static final Pattern KERNEL_PATH = Pattern.compile("/(proc|sys)(/.*)?");
+
     private NamedPaths() {}
 
     /** Returns the existing files and directories that {@code commands} name, by that name, without logs and redirected output. */
@@ -33,7 +36,7 @@ final class NamedPaths {
             for (String name : listNames(command.text())) {
                 // Unlike Path, File accepts a word that the locale cannot encode.
                 File file = new File(resolveName(command.workingDirectory().toString(), name));
-                if (!name.endsWith(".log") && file.exists()) {
+                if (!name.endsWith(".log") && !KERNEL_PATH.matcher(name).matches() && file.exists()) {
                     pathsByName.put(name, file.toPath().normalize());
                 }
             }

@@ -1,7 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.RunExecutor.RunMode;
-import org.ldfi.targets.http.CopyPool.Lease;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +19,7 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Knowledge.CallSite;
 import org.ldfi.targets.http.Knowledge.Reach;
@@ -28,6 +27,7 @@ import org.ldfi.targets.http.RepeatPolicy.Decision;
 import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunClassifier.VoidCause;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.RunExecutor.RunMode;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /** Turns runs of real services into one answer, with the evidence and the injection points of its runs. Thread-safe. */
@@ -105,6 +105,7 @@ final class ExperimentJudge {
         bed.names.adoptNames(experiment.faults());
         int count = 0;
         while (count < MAX_OUTDATED_COUNT) {
+            int generation = bed.file.buildWatch().beginStart();
             CallAliases aliases = bed.getKnowledge().aliases;
             Trial trial = Trial.beginTrial(bed, aliases.resolveExperiment(experiment));
             try {
@@ -112,7 +113,11 @@ final class ExperimentJudge {
                 if (answer == null) {
                     continue;
                 }
-                return answer;
+                if (bed.file.buildWatch().confirmStart(generation)) {
+                    return answer;
+                }
+                // The baselines are those of processes that may have missed a deployment.
+                bed.invalidations.invalidateTrials();
             } catch (OutdatedRunException e) {
                 bed.pool.checkOpen();
             } catch (HiddenStateException e) {
@@ -225,7 +230,7 @@ final class ExperimentJudge {
             return late.decision();
         }
         bed.interference.addAnswer(trial.knowledge(), trial.experiment(), decision, null);
-        return decision;
+        return new FailedResponseWatch(bed, lateWork, trial, baseline).refineDecision(decision);
     }
 
     /** Ends {@code trial} if it proves to have a fault, such as {@code fault}, whose call has another name in this process. */
@@ -346,7 +351,8 @@ final class ExperimentJudge {
         CopyDriver driver = new CopyDriver(trial, baseline, lease);
         for (int count = 0; count < 2 * RepeatPolicy.MAJORITY_RUN_COUNT; count++) {
             driver.restartInPhase(failure.phase(), false);
-            bed.names.learnMasks(failure.run(), driver.executeRun(trial.experiment().faults(), RunMode.JUDGED));
+            bed.names.learnMasks(
+                    failure.run(), driver.executeRun(trial.experiment().faults(), RunMode.JUDGED));
             trial.checkCurrent();
         }
     }

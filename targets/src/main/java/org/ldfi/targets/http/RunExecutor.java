@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -190,7 +191,7 @@ final class RunExecutor {
             crashRecovery.requireRestarts(copy);
             resendingInstances.stream().map(CrashRecovery::describeGap).forEach(trial.bed().names.traffic::addGap);
         }
-        copy.setPassedCheck(failure == null ? runCheck : null);
+        copy.setPassedCheck(Objects.equals(failure, transcript.failure()) ? runCheck : null);
         RunRecord record = transcript.record();
         return new Observation(
                 createEntryCall(transcript),
@@ -315,7 +316,8 @@ final class RunExecutor {
                 : failure.withStep(responses.size(), file.steps().size());
         long durationNanos = clock.getNanos() - startNanos;
         // A failed response is final, so its run waits for late work only if the check may see it.
-        Duration settleTime = failure == null || file.expectation().command() != null
+        boolean awaitsLateWork = failure == null || file.expectation().command() != null;
+        Duration settleTime = awaitsLateWork
                 ? settleTimes.getSettleTime(experiment)
                 : file.timing().settleTime();
         Duration workTimeout = timeout.minusNanos(durationNanos).plus(settleTime.multipliedBy(4));
@@ -325,7 +327,7 @@ final class RunExecutor {
             Thread.sleep(settleTime.toMillis());
             isSettled = awaitWork(run, settleTime, workTimeout, failure == null);
         }
-        if (failure == null && mode != RunMode.EXPLORATORY && mode != RunMode.HELD) {
+        if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD) {
             settleTimes.addRun(run.getId(), new SettleTimes.EndedRun(experiment, settleTime, isSettled, pausedNanos));
         }
         if (!isSettled && !hasFaults && failure == null) {

@@ -47,6 +47,7 @@ final class SystemCopy implements AutoCloseable {
     private boolean needsPrepare;
     private volatile boolean isHealthy;
     private volatile boolean isUnused;
+    private volatile int startGeneration;
     private volatile long readyNanos;
     private volatile CheckRunner.@Nullable Check passedCheck;
 
@@ -75,15 +76,18 @@ final class SystemCopy implements AutoCloseable {
      */
     Set<String> restartSystem() throws IOException, InterruptedException {
         List<Instance> restarted = listRestartableInstances();
-        if (!isUnused || !isHealthy) {
+        if (!isUnused || !isHealthy()) {
             isHealthy = false;
+            startGeneration = file.buildWatch().beginStart();
 
             if (hasProxies) {
                 processes.stopSystem();
                 processes.awaitClosedPorts(restarted);
             }
             if (needsPrepare) {
+                long startTimeMs = System.currentTimeMillis();
                 processes.runCommand("prepare", file.commands().prepare());
+                file.buildWatch().recordBuildOutput(startTimeMs);
                 needsPrepare = !readScratch().isEmpty();
             }
             String earlierBuildId = hasProxies ? null : processes.findBuildIdBeforeStart();
@@ -149,7 +153,7 @@ final class SystemCopy implements AutoCloseable {
     }
 
     boolean isHealthy() {
-        return isHealthy;
+        return isHealthy && startGeneration == file.buildWatch().getGeneration();
     }
 
     /** Returns whether any instance has started since the last poll. */
@@ -185,7 +189,7 @@ final class SystemCopy implements AutoCloseable {
         return Duration.ofNanos(System.nanoTime() - readyNanos);
     }
 
-    /** Returns the check of the latest run, or null if that run failed. */
+    /** Returns the check of the latest run, or null if more than the response of that run failed. */
     CheckRunner.@Nullable Check getPassedCheck() {
         return passedCheck;
     }

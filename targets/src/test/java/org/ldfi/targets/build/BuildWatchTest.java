@@ -86,6 +86,13 @@ class BuildWatchTest {
     }
 
     @Test
+    void kernelFilesAreNoPartOfABuild() {
+        ShellCommand command = new ShellCommand("grep -ls x /proc/$pid/cmdline /proc/uptime", Path.of("/absent"));
+
+        assertThat(NamedPaths.findPaths(List.of(command))).isEmpty();
+    }
+
+    @Test
     void aSecondIdIsReportedEvenAfterTheFirstHasReturned() throws IOException {
         BuildWatch watch = createWatch();
 

@@ -1,0 +1,97 @@
+package org.ldfi.cli.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.report.store.CampaignResult;
+import org.ldfi.report.store.StoreJson;
+import org.ldfi.report.store.VersionedJson;
+
+/** The acceptance of a failed response covers no further effect of the same faults. */
+@Timeout(600)
+class FailedResponsesIT {
+    private static final Path PROGRAM = Path.of("cli/src/test/resources/org/ldfi/targets/http/failed_responses.py")
+            .toAbsolutePath();
+
+    @TempDir
+    Path root;
+
+    @TempDir
+    Path servicesDirectory;
+
+    @ParameterizedTest
+    @CsvSource({
+        "outage, 1, a later request without faults fails",
+        "late-exit, 1, exited",
+        "late-violation, 1, violated",
+        "late-retry, 1, violated",
+        "breaker, 0, 1 ongoing"
+    })
+    void accepted503CoversOnlyASystemThatRecovers(String effect, int exitCode, String expectedText) {
+        Run monday = runCampaign("none");
+        monday.invocation().assertExitCode(ExitCode.FINDINGS);
+        Path accepted = new Campaigns(root)
+                .writeFile(
+                        "accepted.yaml",
+                        "{version: 1, accepted: "
+                                + Stream.of(
+                                                monday.readResult()
+                                                        .findings()
+                                                        .get(0)
+                                                        .id(),
+                                                monday.readProblems().get(0).id())
+                                        .map("{id: '%s', reason: Known., owner: shop, expires: 2999-01-01}"::formatted)
+                                        .toList()
+                                + "}");
+
+        Run tuesday = runCampaign(effect, "--baseline", monday.path(), "--accepted", accepted);
+
+        assertThat(tuesday.invocation().assertExitCode(exitCode).out()).containsIgnoringWhitespaces(expectedText);
+    }
+
+    @Test
+    void acceptedCountOfZeroDoesNotCoverACountOfTwo() {
+        assertThat(runCampaign("count-0").readProblems().get(0).id())
+                .isNotEqualTo(runCampaign("count-2").readProblems().get(0).id());
+    }
+
+    @Test
+    void findingWhoseStoredReasonHasACredentialReplays() {
+        Run run = runCampaign("count-2");
+        // Releases before 0.4.0 stored the reason without a mask.
+        String result = StoreJson.MAPPER.writeValueAsString(run.readResult());
+        assertThat(result).contains("token=***");
+        VersionedJson.writeDocument(
+                run.path().resolve("result.json"),
+                StoreJson.MAPPER.readValue(result.replace("token=***", "token=plaintext"), CampaignResult.class));
+
+        Campaigns.execute(
+                        "replay", run.path(), run.readResult().findings().get(0).id())
+                .assertExitCode(ExitCode.OK);
+    }
+
+    private Run runCampaign(String effect, Object... options) {
+        Path file = new Campaigns(servicesDirectory).writeFile("services.yaml", """
+                version: 1
+                late_window_ms: %3$d
+                copies: 1
+                request: {service: shop, path: /order}
+                services:
+                  shop: {start: 'exec python3 -S %s %s'}
+                  bank: {start: 'exec python3 -S %1$s %2$s'}
+                expect: {command: 'echo violated; ! grep -s . "$LDFI_SCRATCH_DIRECTORY/violation"'}
+                """.formatted(
+                        PROGRAM, effect, effect.equals("none") || effect.startsWith("count") ? 0 : 2500));
+        Stream<Object> arguments = Stream.of("--services", file, "--max-faults=1", "--fault-kinds=error");
+        return new Campaigns(root)
+                .run(effect, Stream.concat(arguments, Stream.of(options)).toArray());
+    }
+}

@@ -1,0 +1,112 @@
+package org.ldfi.targets.http;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Results;
+import org.ldfi.model.RunNotes;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.CheckRunner.Check;
+import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.CopyPool.LeaseKind;
+import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.RepeatPolicy.Decision;
+import org.ldfi.targets.http.RunClassifier.Sample;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.RunExecutor.RunMode;
+
+/**
+ * Follows a failed response by the window for late work. An exit, a failed check or a failed later request in that window is another
+ * defect, which the acceptance of the response must not cover.
+ */
+record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Baseline baseline) {
+    /** Ends a watch whose runs keep being void. */
+    private static final int MAX_VOID_COUNT = 2 * RepeatPolicy.MAJORITY_RUN_COUNT;
+
+    /** Returns {@code decision}, or the further failure that follows its failed response in {@code repeats} windows. */
+    Decision refineDecision(Decision decision) throws TargetException, IOException, InterruptedException {
+        if (decision.flakiness() != null || !needsWatch(decision.sample().run())) {
+            return decision;
+        }
+        int phase = decision.sample().phase();
+        Experiment faultFree = trial.deriveExperiment(FaultSet.EMPTY);
+        RunClassifier classifier = new RunClassifier(Set.of());
+        List<Sample> samples = new ArrayList<>();
+        while (samples.size() < bed.file.repeatCount() + MAX_VOID_COUNT) {
+            Observation run = bed.withLease(
+                            LeaseKind.EXCLUSIVE, lease -> Optional.ofNullable(findFurtherFailure(lease, phase)))
+                    .orElse(null);
+            if (run == null) {
+                break;
+            }
+            if (!bed.settleTimes.hasPassed(faultFree)) {
+                // That watch shows what also fails without faults. Another worker, or the replayed campaign, has
+                // performed it.
+                lateWork.watchBaseline(Trial.beginTrial(bed, faultFree), baseline);
+                continue;
+            }
+            samples.add(classifier.classifyRun(phase, run, true));
+            List<Sample> failures = samples.stream().filter(Sample::isCounted).toList();
+            if (failures.size() >= bed.file.repeatCount()) {
+                return RepeatPolicy.chooseSample(failures);
+            }
+        }
+        samples.stream()
+                .filter(Sample::isCounted)
+                .findFirst()
+                .ifPresent(sample -> bed.notices.add(RunNotes.GAP_PREFIX + "only some failed responses under ["
+                        + trial.experiment().faults() + "] were followed by a further failure: "
+                        + Objects.requireNonNull(sample.run().failure()).reason()));
+        return decision;
+    }
+
+    /** A hung handler allows no later request. Without state and without a check, a failed response leaves nothing to find. */
+    private boolean needsWatch(Observation run) {
+        Failure failure = run.failure();
+        return failure != null
+                && (Results.FAIL.equals(failure.result()) || OutcomeCheck.NO_RESPONSE.equals(failure.result()))
+                && !run.hasHung()
+                && !bed.file.timing().lateWindow().isZero()
+                && (!bed.file.isStateless() || bed.file.expectation().command() != null);
+    }
+
+    /** Runs the experiment on a new system, and returns that run with the failure that shows at the end of its window, or null. */
+    private @Nullable Observation findFurtherFailure(Lease lease, int phase)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        CopyDriver driver = new CopyDriver(trial, baseline, lease);
+        driver.restartInPhase(phase, true);
+        Observation run = driver.executeRun(trial.experiment().faults(), RunMode.JUDGED);
+        Check check = lease.copy().getPassedCheck();
+        if (check == null || !lease.copy().isHealthy()) {
+            return null;
+        }
+        Duration window = bed.file.timing().lateWindow();
+        trial.awaitTime(window);
+        Failure failure = bed.executor.findUntracedFailure(lease, null, List.of());
+        if (failure == null && !bed.executor.checks.mayHaveExpired(trial.experiment(), window)) {
+            failure = bed.executor.checks.runCheck(check);
+            if (failure != null && failure.result() != null && run.failure() != null) {
+                failure = run.failure().withCheck(failure);
+            }
+        }
+        trial.checkCurrent();
+        if (failure != null) {
+            return run.withFailure(failure);
+        }
+        boolean awaitsReconnection = driver.closesConnections() || bed.hasIdleFailure;
+        Observation laterRun = driver.findFailingRequest(RunMode.JUDGED, awaitsReconnection);
+        if (laterRun == null && driver.hasRestartableState()) {
+            OtherRequests.FailedRequest other =
+                    bed.otherRequests.findFailedRequest(trial, baseline, lease, RunMode.JUDGED, awaitsReconnection);
+            laterRun = other == null ? null : other.run();
+        }
+        return laterRun == null ? null : run.withLaterFailure(laterRun);
+    }
+}
