@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -31,7 +32,7 @@ import org.ldfi.targets.http.FakeServices.Call;
 /** A fault meets its call in any process. A new factory stands for another worker, a resume or a replay. */
 class CallNamesIT extends HttpTargetTestBase {
     private static final String REPLICATED_CACHE =
-            "  cache: {start: 'exec python3 -m http.server --bind 127.0.0.1 $PORT', replicas: 2}\n";
+            "  cache: {start: 'printf %s $CACHE_URLS > urls; exec python3 -m http.server --bind 127.0.0.1 $PORT', replicas: 2}\n";
 
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -288,10 +289,9 @@ class CallNamesIT extends HttpTargetTestBase {
     void aCrashThatMeetsNoCallDoesNotContradictItsEarlierFailure() throws Exception {
         AtomicInteger replicaIndex = new AtomicInteger();
         services.addService("entry", "", call -> {
-            // The proxies of the two replicas have consecutive ports.
-            int port = services.resolveTarget("cache/").getPort() + replicaIndex.get();
+            String url = Files.readString(directory.resolve("urls")).split(",", -1)[replicaIndex.get()];
             try {
-                sendCall(call, URI.create("http://127.0.0.1:" + port + "/"), "all", "");
+                sendCall(call, URI.create(url + "/"), "all", "");
                 return 200;
             } catch (IOException e) {
                 return 500;

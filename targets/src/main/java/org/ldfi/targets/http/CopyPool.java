@@ -5,6 +5,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class CopyPool implements AutoCloseable {
     private final Map<SystemCopy, Integer> usedSlotsByCopy = new LinkedHashMap<>();
     private final Deque<Thread> waitingThreads = new ArrayDeque<>();
     private final Thread shutdownHook = new Thread(this::stopCopies, "stop-services");
+    private final List<Deployment.AddressSwap> pendingSwaps = new ArrayList<>();
     private @Nullable DirectoryState directoryAtStart;
     private @Nullable InputException startFailure;
     private int copyLimit = 1;
@@ -197,6 +199,11 @@ final class CopyPool implements AutoCloseable {
         notifyAll();
     }
 
+    /** Applies {@code swap} to the first copy, which restarts, and stops all others before the next lease is given. */
+    synchronized void swapAddresses(Deployment.AddressSwap swap) {
+        pendingSwaps.add(swap);
+    }
+
     /** Describes the servers and files outside the system that the first copy held open after its first requests. */
     synchronized Set<String> getOutsideResources() {
         return outsideResources;
@@ -262,7 +269,8 @@ final class CopyPool implements AutoCloseable {
     }
 
     private @Nullable SystemCopy chooseCopy(LeaseKind kind) throws IOException {
-        boolean mustReduce = (isReduced || isSingleCopyForced) && usedSlotsByCopy.size() > 1;
+        boolean mustReduce =
+                !pendingSwaps.isEmpty() || ((isReduced || isSingleCopyForced) && usedSlotsByCopy.size() > 1);
         if (mustReduce && usedSlotsByCopy.values().stream().anyMatch(usedCount -> usedCount > 0)) {
             return null;
         }
@@ -270,6 +278,12 @@ final class CopyPool implements AutoCloseable {
             List<SystemCopy> otherCopies = listCopies().subList(1, usedSlotsByCopy.size());
             otherCopies.forEach(usedSlotsByCopy::remove);
             closeCopies(otherCopies);
+        }
+        if (!pendingSwaps.isEmpty()) {
+            SystemCopy replacement = listCopies().get(0).swapAddresses(pendingSwaps, client, revocationFile);
+            pendingSwaps.clear();
+            usedSlotsByCopy.clear();
+            usedSlotsByCopy.put(replacement, 0);
         }
         Map<SystemCopy, Integer> candidates = new LinkedHashMap<>(usedSlotsByCopy);
         if (hasWatchOnlyCopies() && copyLimit > 1) {

@@ -4,10 +4,13 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.ldfi.targets.http.ServicesFile.Addresses;
 import org.ldfi.targets.http.ServicesFile.Service;
 
@@ -36,10 +39,12 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
         }
     }
 
+    /** Two replicas of one service that exchange the addresses of their proxies. */
+    record AddressSwap(String instanceName, String otherInstanceName) {}
+
     /** Chooses the free ports. */
     static Deployment create(ServicesFile file, PortReservations ports) throws IOException {
         List<Instance> instances = new ArrayList<>();
-        Map<String, String> environment = new HashMap<>();
         for (Service service : file.services()) {
             List<Instance> replicas = new ArrayList<>();
             for (Addresses addresses : service.instances()) {
@@ -49,9 +54,34 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
                         : chooseProxyPort(file, service, addresses.listen(), ports);
                 replicas.add(new Instance(service, service.formatInstanceName(replicas.size()), address, upstream));
             }
-            addVariables(environment, formatVariablePrefix(service.name()), replicas);
             instances.addAll(replicas);
         }
+        return of(instances);
+    }
+
+    /** Returns this deployment after each of {@code swaps}, in their order. */
+    Deployment swapAddresses(List<AddressSwap> swaps) {
+        List<String> names = instances.stream().map(Instance::name).toList();
+        List<InetSocketAddress> addresses =
+                new ArrayList<>(instances.stream().map(Instance::address).toList());
+        swaps.forEach(swap -> Collections.swap(
+                addresses, names.indexOf(swap.instanceName()), names.indexOf(swap.otherInstanceName())));
+        return of(instances.stream()
+                .map(instance -> new Instance(
+                        instance.service(),
+                        instance.name(),
+                        addresses.get(names.indexOf(instance.name())),
+                        instance.upstream()))
+                .toList());
+    }
+
+    private static Deployment of(List<Instance> instances) {
+        Map<String, String> environment = new HashMap<>();
+        instances.stream()
+                .collect(Collectors.groupingBy(
+                        instance -> instance.service().name(), LinkedHashMap::new, Collectors.toList()))
+                .forEach((serviceName, replicas) ->
+                        addVariables(environment, formatVariablePrefix(serviceName), replicas));
         return new Deployment(instances, environment);
     }
 
@@ -65,7 +95,7 @@ record Deployment(List<Instance> instances, Map<String, String> environment) {
             ServicesFile file, Service service, InetSocketAddress address, PortReservations ports) throws IOException {
         return address.getPort() == 0 && service.instances().size() > 1
                 ? ports.reserveSeededPort(
-                        file.directory().toAbsolutePath().normalize().toString().hashCode())
+                        file.services().stream().map(Service::name).toList().hashCode())
                 : choosePort(address, ports);
     }
 

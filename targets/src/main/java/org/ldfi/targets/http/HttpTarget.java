@@ -31,12 +31,14 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     private final TestBed bed;
     private final ExperimentJudge judge;
+    private final AddressRouting routing;
 
     private volatile boolean skipsLateWork;
 
     HttpTarget(TestBed bed) {
         this.bed = bed;
         this.judge = new ExperimentJudge(bed);
+        this.routing = new AddressRouting(bed, judge);
     }
 
     @Override
@@ -47,7 +49,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
         return performAction(() -> {
-            Evidence evidence = judge.judgeExperiment(experiment, !skipsLateWork);
+            Evidence evidence = routing.judgeExperiment(experiment, !skipsLateWork);
             bed.recordAnswer();
             Experiment localExperiment = bed.getKnowledge().aliases.resolveExperiment(experiment);
             return completeEvidence(
@@ -65,7 +67,8 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     @Override
     public Evidence runExploratory(Experiment experiment) throws TargetException {
-        return performAction(() -> completeEvidence(judge.exploreExperiment(experiment), List.of()));
+        return performAction(() ->
+                completeEvidence(routing.performWithoutSwaps(() -> judge.exploreExperiment(experiment)), List.of()));
     }
 
     @Override

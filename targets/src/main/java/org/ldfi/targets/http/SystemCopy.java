@@ -27,7 +27,7 @@ import org.ldfi.targets.http.proxy.TlsIdentity;
 final class SystemCopy implements AutoCloseable {
     private final ServicesFile file;
     private final CallNames names;
-    private final PortReservations ports = new PortReservations();
+    private final PortReservations ports;
     private final RunRegistry registry = new RunRegistry();
     private final ProxyServer proxies = new ProxyServer(registry);
     private final IdleWatch idleWatch = new IdleWatch(registry);
@@ -54,12 +54,25 @@ final class SystemCopy implements AutoCloseable {
     /** Reserves the ports. {@code needsPrepare} says whether the first start must run the {@code prepare} command. */
     SystemCopy(ServicesFile file, CallNames names, HttpClient client, Path revocationFile, boolean needsPrepare)
             throws IOException {
+        this(file, names, client, revocationFile, needsPrepare, new PortReservations(), null);
+    }
+
+    private SystemCopy(
+            ServicesFile file,
+            CallNames names,
+            HttpClient client,
+            Path revocationFile,
+            boolean needsPrepare,
+            PortReservations ports,
+            @Nullable Deployment reservedDeployment)
+            throws IOException {
+        this.ports = ports;
         this.file = file;
         this.names = names;
         this.startLock = new MachineLock(file, "start");
         this.needsPrepare = needsPrepare;
         try {
-            this.deployment = Deployment.create(file, ports);
+            this.deployment = reservedDeployment == null ? Deployment.create(file, ports) : reservedDeployment;
             this.processes = new SystemProcesses(file, deployment, client, revocationFile);
             registry.setCallerLookup(processes::isCaller);
         } catch (IOException | RuntimeException e) {
@@ -317,17 +330,28 @@ final class SystemCopy implements AutoCloseable {
         return instances.stream().map(Instance::name).collect(Collectors.toSet());
     }
 
+    /** Closes this copy, and returns one that is not started yet and has its ports after {@code swaps}. */
+    SystemCopy swapAddresses(List<Deployment.AddressSwap> swaps, HttpClient client, Path revocationFile)
+            throws IOException {
+        isClosed.set(true);
+        closeServices();
+        return new SystemCopy(
+                file, names, client, revocationFile, needsPrepare, ports, deployment.swapAddresses(swaps));
+    }
+
     @Override
     public void close() {
-        if (isClosed.getAndSet(true)) {
-            return;
+        if (!isClosed.getAndSet(true)) {
+            closeServices();
+            ports.close();
         }
+    }
 
+    private void closeServices() {
         processes.close();
         if (holdsStartLock) {
             startLock.releaseLock();
         }
         proxies.close();
-        ports.close();
     }
 }

@@ -1,0 +1,70 @@
+package org.ldfi.targets.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Outcome;
+import org.ldfi.targets.TargetFactory;
+
+/** Callers that choose a replica by its address. */
+class AddressRoutingIT extends HttpTargetTestBase {
+    private static final UnaryOperator<List<URI>> SORT_BY_PORT =
+            urls -> urls.stream().sorted(Comparator.comparingInt(URI::getPort)).toList();
+
+    @ParameterizedTest
+    @CsvSource({"1, crash:cache.2, VIOLATION", "2, crash:cache.2 crash:cache.3, VIOLATION", "2, crash:cache.2, PASS"})
+    void aCrashMeetsTheReplicaThatOtherAddressesSelected(int attemptCount, String faultIds, Outcome expectedOutcome)
+            throws Exception {
+        String[] faults = faultIds.split(" ", -1);
+        TargetFactory factory = createFactory(SORT_BY_PORT, attemptCount);
+
+        Evidence evidence = runExperiment(factory, faults);
+
+        assertThat(evidence.notes().flakiness()).isNull();
+        assertThat(judgeEvidence(evidence, faults)).isEqualTo(expectedOutcome);
+        runExperiment(factory);
+        assertThat(readReplicaUrls()).isSortedAccordingTo(Comparator.comparingInt(URI::getPort));
+    }
+
+    @Test
+    void theCrashOfAReplicaThatNoAddressSelectsDoesNotFire() throws Exception {
+        Evidence evidence = runExperiment(createFactory(UnaryOperator.identity(), 1), "crash:cache.2");
+
+        assertThat(evidence.notes().flakiness()).contains("did not fire");
+    }
+
+    /** The entry service fails if the first {@code attemptCount} replicas in the order of {@code ranking} refuse its connection. */
+    private TargetFactory createFactory(UnaryOperator<List<URI>> ranking, int attemptCount) throws IOException {
+        services.addService("entry", "", call -> {
+            for (URI url : ranking.apply(readReplicaUrls()).subList(0, attemptCount)) {
+                if (!services.sendCall(call, url, "", FakeServices.LONG_TIMEOUT).equals("unavailable")) {
+                    return 200;
+                }
+            }
+            return 500;
+        });
+        return services.createFactory("path: /", """
+                  cache:
+                    start: '[ $LDFI_INSTANCE != cache.0 ] || printf %s $CACHE_URLS > urls; exec python3 -S -m http.server --bind 127.0.0.1 $PORT'
+                    replicas: 4
+                stateless: true
+                repeats: 1
+                """);
+    }
+
+    private List<URI> readReplicaUrls() throws IOException {
+        return Stream.of(Files.readString(directory.resolve("urls")).split(",", -1))
+                .map(URI::create)
+                .toList();
+    }
+}
