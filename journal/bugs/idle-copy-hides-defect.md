@@ -5,4 +5,4 @@
 - **Cause.** Workers took turns on runs, but left their services running.
 - **Fix.** If only one copy may run, a worker stops its services before it ends its turn.
 - **Test.** `SharedDiscoveriesIT.noServiceOfAnotherWorkerRunsDuringATurn`.
-- **Cost.** Up to one more start for each experiment. Two embedded campaigns still keep their idle services.
+- **Cost.** Up to one more start for each experiment.

@@ -84,7 +84,8 @@ class SharedDiscoveriesIT extends CampaignTestBase {
 
     @Test
     void aPollThatAnotherWorkerHasDiscoveredIsNoCoverageGap() throws IOException {
-        String poll = "sleep 2.5; while sleep 0.1; do curl -s --noproxy \"*\" -d constant $BACKUP_URL/config; done & ";
+        String poll =
+                "(sleep 2.5; while sleep 0.1; do curl -s --noproxy \"*\" -d constant $BACKUP_URL/config; done) & ";
         String front = formatVerdictService("front", "retry_budget");
         String text = formatFile("retry_budget", 3000, "repeats: 1\nreset: 'true'")
                 .replace(front, front.replace("start: '", "start: '" + poll));

@@ -5,6 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.external.ProcessTree;
 
@@ -17,6 +20,11 @@ final class ExclusiveAccess {
 
     private final TestBed bed;
     private final MachineLock lock;
+    /** Held by a process that waits for its turn. */
+    private final MachineLock waitLock;
+
+    private final AtomicBoolean keepsIdleTurn = new AtomicBoolean();
+    private final CountDownLatch closeSignal = new CountDownLatch(1);
 
     /** Work that may start and use copies. */
     interface Action<T> {
@@ -26,6 +34,7 @@ final class ExclusiveAccess {
     ExclusiveAccess(TestBed bed, ServicesFile file) {
         this.bed = bed;
         this.lock = new MachineLock(file, "run");
+        this.waitLock = new MachineLock(file, "wait");
     }
 
     /** Performs {@code action} while no other process uses the services. Calls may nest. */
@@ -47,27 +56,78 @@ final class ExclusiveAccess {
         try {
             return action.perform();
         } finally {
-            lock.releaseLock(this::stopServices);
+            keepIdleTurn();
+            // A first copy that has served no request yet may also share state.
+            lock.releaseLock(
+                    bed.discoveries.isOnCluster() && bed.pool.countUsableCopies() <= 1 ? this::stopServices : () -> {});
         }
+    }
+
+    /** Outside a cluster, idle services keep running, and so keep the turn, until another process waits. On fixed ports no other can start them. */
+    private void keepIdleTurn() throws IOException {
+        if (!bed.discoveries.isOnCluster()
+                && bed.pool.allowsOnlyOneCopy()
+                && bed.file.services().stream()
+                        .filter(bed.file::canRestart)
+                        .flatMap(service -> service.instances().stream())
+                        .allMatch(addresses -> addresses.upstream().getPort() == 0)
+                && !keepsIdleTurn.getAndSet(true)
+                && lock.tryLock()) {
+            Thread thread = new Thread(this::releaseIdleTurn, "idle-turn");
+            thread.setDaemon(true);
+            thread.start();
+        }
+    }
+
+    private void releaseIdleTurn() {
+        Runnable cleanup = () -> {
+            keepsIdleTurn.set(false);
+            stopServices();
+        };
+        try {
+            while (!closeSignal.await(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+                if (waitLock.tryLock()) {
+                    waitLock.releaseLock();
+                } else if (lock.releaseIfOnlyHolder(cleanup)) {
+                    return;
+                }
+            }
+        } catch (IOException | InterruptedException e) {
+            // A waiting process can no longer be seen, so the turn ends now.
+        }
+        lock.releaseLock(cleanup);
+    }
+
+    /** Ends the turn of idle services, which the caller has stopped. */
+    void close() {
+        closeSignal.countDown();
     }
 
     /** Returns false if the holder of the lock has stopped its heartbeats, and is no worker. */
     private boolean awaitLock() throws TargetException, IOException, InterruptedException {
         FileTime lastHeartbeatTime = null;
         long lastCheckNanos = bed.clock.getNanos();
-        while (!lock.tryLock()) {
-            Thread.sleep(POLL_INTERVAL_MS);
-            bed.pool.checkOpen();
-            if (bed.clock.getNanos() - lastCheckNanos > HEARTBEAT_TIMEOUT.toNanos()) {
-                FileTime heartbeatTime = lock.readHeartbeatTime();
-                if (heartbeatTime.equals(lastHeartbeatTime) && !revokeTurn()) {
-                    return false;
+        boolean holdsWaitLock = false;
+        try {
+            while (!lock.tryLock()) {
+                holdsWaitLock = holdsWaitLock || waitLock.tryLock();
+                Thread.sleep(POLL_INTERVAL_MS);
+                bed.pool.checkOpen();
+                if (bed.clock.getNanos() - lastCheckNanos > HEARTBEAT_TIMEOUT.toNanos()) {
+                    FileTime heartbeatTime = lock.readHeartbeatTime();
+                    if (heartbeatTime.equals(lastHeartbeatTime) && !revokeTurn()) {
+                        return false;
+                    }
+                    lastHeartbeatTime = heartbeatTime;
+                    lastCheckNanos = bed.clock.getNanos();
                 }
-                lastHeartbeatTime = heartbeatTime;
-                lastCheckNanos = bed.clock.getNanos();
+            }
+            return true;
+        } finally {
+            if (holdsWaitLock) {
+                waitLock.releaseLock();
             }
         }
-        return true;
     }
 
     /** Ends the turn and the services of a paused worker. Returns false if the holder of the lock is no worker. */
@@ -94,10 +154,7 @@ final class ExclusiveAccess {
     private void stopServices() {
         boolean wasInterrupted = Thread.interrupted();
         try {
-            // A first copy that has served no request yet may also share state.
-            if (bed.discoveries.isOnCluster() && bed.pool.countUsableCopies() <= 1) {
-                bed.pool.stopIdleServices();
-            }
+            bed.pool.stopIdleServices();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException e) {

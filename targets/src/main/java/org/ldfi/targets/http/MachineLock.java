@@ -129,6 +129,15 @@ final class MachineLock {
         releaseLock(() -> {});
     }
 
+    /** As {@link #releaseLock(Runnable)} if the caller is the only holder. Returns whether it was. */
+    synchronized boolean releaseIfOnlyHolder(Runnable cleanup) {
+        boolean isOnlyHolder = holderCount == 1;
+        if (isOnlyHolder) {
+            releaseLock(cleanup);
+        }
+        return isOnlyHolder;
+    }
+
     /** If the caller is the last holder, {@code cleanup} runs before anyone gets the lock. */
     synchronized void releaseLock(Runnable cleanup) {
         try {

@@ -327,5 +327,6 @@ final class TestBed implements AutoCloseable {
     public void close() {
         clock.close();
         pool.close();
+        exclusiveAccess.close();
     }
 }
