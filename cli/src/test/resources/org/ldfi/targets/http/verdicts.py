@@ -12,6 +12,7 @@ from systems import STORE_URLS, Request, call, counter, increment_key, server, s
 
 SCRATCH_DIRECTORY = Path(os.environ["LDFI_SCRATCH_DIRECTORY"])
 LATE_SECONDS = 2 if "--slow" in sys.argv else 0.7
+open_transactions: dict[str, float] = {}
 
 
 def call_store(request: Request) -> bool:
@@ -202,11 +203,25 @@ def serve_leaking_pool(request: Request) -> int:
 
 
 def serve_open_transaction(request: Request) -> int:
-    """The next request whose call succeeds commits the write of one whose call has failed."""
+    """The next request whose call succeeds commits the write of one whose call has failed.
+
+    With --idle-timeout, only within 1.9 s; with --commit-when-idle, only after that time.
+    """
     if not call_store(request):
-        state["open_run_id"] = request.query.split("_")[0]
-    elif "open_run_id" in state:
-        mark_violation(state.pop("open_run_id"))
+        open_transactions[request.query.split("_")[0]] = time.monotonic()
+        return 200
+    for run_id, start_time in open_transactions.items():
+        if ("--commit-when-idle" if time.monotonic() - start_time > 1.9 else "--idle-timeout") in sys.argv:
+            mark_violation(run_id)
+    return 200
+
+
+def serve_closing_breaker(request: Request) -> int:
+    """Every third failed call rejects all requests for 1 s."""
+    if time.monotonic() < state.get("close_time", 0):
+        return 503
+    if not call_store(request) and next(counter) % 3 == 2:
+        state["close_time"] = time.monotonic() + 1
     return 200
 
 

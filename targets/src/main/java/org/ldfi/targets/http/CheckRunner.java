@@ -33,6 +33,9 @@ final class CheckRunner {
     /** For the requests whose check begins to fail some time after a run without faults: when it last passed. */
     private final Map<Experiment, Duration> lifetimesByRequest = new ConcurrentHashMap<>();
 
+    /** The requests whose check of a run without faults fails once later requests have been served, as one that reads the latest order does. */
+    private final Set<Experiment> latestOnlyRequests = ConcurrentHashMap.newKeySet();
+
     private volatile boolean usesTcpProxy;
 
     /** Whether the command sends anything through a proxy, which must not pass for late work; null until that is measured. */
@@ -53,6 +56,14 @@ final class CheckRunner {
     /** Records that the check of {@code faultFree} fails when that request is repeated, and returns whether that is new. */
     boolean markCumulative(Experiment faultFree) {
         return cumulativeRequests.add(faultFree);
+    }
+
+    void markLatestOnly(Experiment experiment) {
+        latestOnlyRequests.add(BaselineRecorder.removeFaults(experiment));
+    }
+
+    boolean isLatestOnly(Experiment experiment) {
+        return latestOnlyRequests.contains(BaselineRecorder.removeFaults(experiment));
     }
 
     void setLifetime(Experiment faultFree, Duration lifetime) {

@@ -34,6 +34,7 @@ final class CopyDriver {
 
     private @Nullable Observation latestRun;
     private int requestCount;
+    private int degradedRequestNumber;
     private boolean isIsolated;
 
     CopyDriver(Trial trial, Baseline baseline, Lease lease) {
@@ -74,6 +75,11 @@ final class CopyDriver {
         return requestCount;
     }
 
+    /** Returns the number since the latest restart of the last request without faults whose status only faults allow, or 0. */
+    int getDegradedRequestNumber() {
+        return degradedRequestNumber;
+    }
+
     /** Records that requests which this driver does not send may move the balancers. */
     void clearLatestRun() {
         latestRun = null;
@@ -99,6 +105,12 @@ final class CopyDriver {
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         requestCount++;
         latestRun = bed.executeRun(trial, lease, faults, mode);
+        String statuses = latestRun.entry().result();
+        if (mode == RunMode.RECOVERING
+                && baseline.runs().stream()
+                        .noneMatch(run -> run.entry().result().equals(statuses))) {
+            degradedRequestNumber = requestCount;
+        }
         if (faults.size() == 0) {
             if (latestRun.failure() == null) {
                 // A known call with a new value in its name is no rare call.
@@ -131,6 +143,7 @@ final class CopyDriver {
         isIsolated |= restartsAll;
         latestRun = null;
         requestCount = 0;
+        degradedRequestNumber = 0;
         bed.warmUp(trial, lease);
     }
 

@@ -3,6 +3,8 @@ package org.ldfi.targets.http;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.CheckRunner.Check;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RepeatPolicy.Decision;
@@ -41,10 +44,17 @@ final class PhaseRunner {
     private final Set<Integer> restartedPhases = new HashSet<>();
 
     private @Nullable Observation previousRun;
+    private @Nullable PassedCheck passedCheck;
     private int failureCount;
 
     /** How many requests without faults a new system serves before one fails, as it does under a rate limit. */
     private int requestLimit = Integer.MAX_VALUE;
+
+    /** The most requests after which a repeat has been followed by a status that only faults allow; 0 if none awaits verification. */
+    private int degradedRequestCount;
+
+    /** The {@code check} of the run that had {@code requestNumber} since a restart, and that passed at {@code passNanos}. */
+    private record PassedCheck(Check check, int requestNumber, long passNanos) {}
 
     PhaseRunner(Trial trial, Baseline baseline, Lease lease, Tally tally) {
         this.bed = trial.bed();
@@ -90,6 +100,14 @@ final class PhaseRunner {
                 }
             }
             tally.endRound();
+            decision = tally.getDecision();
+            if (decision != null
+                    && decision.isPass()
+                    && degradedRequestCount > 0
+                    && !bed.file.timing().lateWindow().isZero()) {
+                verifyRecovery(degradedRequestCount);
+                degradedRequestCount = 0;
+            }
         }
         return decision;
     }
@@ -100,6 +118,7 @@ final class PhaseRunner {
         while (tally.getDecision() == null) {
             driver.restartInPhase(phase, isWholeSystem);
             Observation run = executeRun();
+            PassedCheck check = passedCheck;
             OtherRequests.FailedRequest other =
                     run.failure() == null && verifiedPasses.stream().noneMatch(pass -> pass.phase() == phase)
                             ? sendOtherRequests()
@@ -108,6 +127,13 @@ final class PhaseRunner {
                 continue;
             }
             run = other == null ? run : run.withLaterFailure(other.run());
+            Failure checkFailure = run.failure() == null && check != null ? repeatCheck(check.check()) : null;
+            if (check != null && checkFailure != null) {
+                if (failsCheckWithoutFaults(phase, check)) {
+                    continue;
+                }
+                run = run.withFailure(checkFailure);
+            }
             previousRun = run;
             isWholeSystem = run.failure() != null && run.failure().isUntraced() && !driver.isIsolated();
             Sample sample = addRun(phase, run, !isWholeSystem);
@@ -141,6 +167,49 @@ final class PhaseRunner {
         return other != null;
     }
 
+    /** Returns how {@code check} fails after later requests, which may have committed what its run left; or null. */
+    private @Nullable Failure repeatCheck(Check check)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (!driver.hasRestartableState()
+                || !bed.file.keepsStatePerRun()
+                || bed.executor.checks.isLatestOnly(check.experiment())) {
+            return null;
+        }
+        Failure failure = bed.executor.checks.runCheck(check);
+        trial.checkCurrent();
+        if (failure != null) {
+            bed.executor.crashRecovery.requireRestarts(lease.copy());
+        }
+        return failure;
+    }
+
+    /** Returns whether the check of a run without faults also fails after as many requests and as much time as {@code failedCheck} just has. */
+    private boolean failsCheckWithoutFaults(int phase, PassedCheck failedCheck)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        int laterRequestCount = driver.getRequestCount() - failedCheck.requestNumber();
+        long delayNanos = System.nanoTime() - failedCheck.passNanos();
+        // What happens without faults excuses all other runs, so it must happen twice.
+        for (int count = 0; count < 2; count++) {
+            driver.restartInPhase(phase, false);
+            Observation run = driver.executeRun(FaultSet.EMPTY, RunMode.JUDGED);
+            Check check = lease.copy().getPassedCheck();
+            long endNanos = System.nanoTime() + delayNanos;
+            if (run.failure() != null || check == null) {
+                return false;
+            }
+            sendRequests(laterRequestCount);
+            sendOtherRequests();
+            trial.awaitTime(Duration.ofNanos(endNanos - System.nanoTime()));
+            if (bed.executor.checks.runCheck(check) == null) {
+                return false;
+            }
+        }
+        bed.executor.checks.markLatestOnly(trial.experiment());
+        bed.notices.add(
+                "expect.command also fails for a run without faults once later requests have been served, so it was not repeated after them");
+        return true;
+    }
+
     /** Returns whether a run on the processes as they are has added a pass. */
     private boolean repeatWithoutRestart(int phase)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
@@ -168,6 +237,9 @@ final class PhaseRunner {
             explainFailure(phase, run, earlierRequestCount);
             previousRun = run;
             return false;
+        }
+        if (driver.getDegradedRequestNumber() > earlierRequestCount) {
+            degradedRequestCount = Math.max(degradedRequestCount, driver.getRequestCount());
         }
         if (expectedRuns.stream().anyMatch(run::isLike)) {
             return addRun(phase, run, true).isCounted();
@@ -226,9 +298,7 @@ final class PhaseRunner {
             if (run.failure() != null) {
                 Observation lastingRun = findLastingFailure(run, run.failure());
                 if (lastingRun != null) {
-                    bed.notices.add(
-                            "some fault sets fail only once their faults have hit several requests to the same processes");
-                    tally.acceptFailure(phase, lastingRun.maskVaryingIds(failedRun));
+                    acceptRepeatedFailure(phase, lastingRun.maskVaryingIds(failedRun));
                 }
                 return true;
             }
@@ -239,16 +309,66 @@ final class PhaseRunner {
     /** Returns {@code run} unless its {@code failure} is that of a response, and requests pass again within the window. */
     private @Nullable Observation findLastingFailure(Observation run, Failure failure)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        if (!lease.copy().isHealthy() || !failure.isFinal()) {
-            return run;
+        return !lease.copy().isHealthy() || !failure.isFinal() || findUnrecoveredRequest() != null ? run : null;
+    }
+
+    /**
+     * Repeats the experiment on a new system until that has served {@code requestCount} requests. An open breaker then closes within the window, and
+     * an exhausted pool stays so. The latter decides the experiment, unless as many requests without faults have the same effect.
+     */
+    private void verifyRecovery(int requestCount)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        driver.restartInstances(true);
+        List<Observation> runs = new ArrayList<>();
+        while (driver.getRequestCount() < requestCount) {
+            int earlierRequestCount = driver.getRequestCount();
+            Observation run = executeRun();
+            if (run.failure() != null) {
+                explainFailure(0, run, earlierRequestCount);
+                previousRun = run;
+                return;
+            }
+            runs.add(run);
         }
+        Observation laterRun = findUnrecoveredRequest();
+        if (laterRun == null) {
+            return;
+        }
+        driver.restartInstances(true);
+        Observation control = sendRequests(requestCount);
+        control = control == null ? findUnrecoveredRequest() : control;
+        if (control == null) {
+            acceptRepeatedFailure(
+                    0,
+                    Collections.max(
+                                    runs,
+                                    Comparator.comparingInt(
+                                            run -> run.firedFaults().size()))
+                            .withLaterFailure(laterRun));
+        } else {
+            bed.failures.addFailure(
+                    trial.deriveExperiment(FaultSet.EMPTY),
+                    Objects.requireNonNull(control.failure()),
+                    "only after earlier requests");
+        }
+    }
+
+    private void acceptRepeatedFailure(int phase, Observation run) {
+        bed.notices.add("some fault sets fail only once their faults have hit several requests to the same processes");
+        tally.acceptFailure(phase, run);
+    }
+
+    /** Returns a request without faults that fails, unless such requests pass now or after the window. */
+    private @Nullable Observation findUnrecoveredRequest()
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Duration window = bed.file.timing().lateWindow();
-        if (window.isZero() || driver.findFailingRequest(RunMode.JUDGED, false) == null) {
+        Observation run = window.isZero() ? null : driver.findFailingRequest(RunMode.JUDGED, false);
+        if (run == null) {
             return null;
         }
         trial.awaitTime(window);
         // A handler that has not ended makes the copy unhealthy.
-        return lease.copy().isHealthy() && driver.findFailingRequest(RunMode.JUDGED, true) == null ? null : run;
+        return lease.copy().isHealthy() ? driver.findFailingRequest(RunMode.JUDGED, true) : run;
     }
 
     /**
@@ -297,6 +417,8 @@ final class PhaseRunner {
     /** Runs the experiment. Unless that fails, requests without faults then show whether it has left the system working. */
     private Observation executeRun() throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Observation run = driver.executeRun(faults, RunMode.JUDGED);
+        Check check = lease.copy().getPassedCheck();
+        passedCheck = check == null ? null : new PassedCheck(check, driver.getRequestCount(), System.nanoTime());
         bed.names.separateRacingCalls(run.entry(), run.hasStall());
         if (previousRun != null) {
             bed.names.learnMasks(previousRun, run);

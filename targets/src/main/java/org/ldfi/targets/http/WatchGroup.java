@@ -24,7 +24,7 @@ import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /**
  * One window for late work on one copy. The first watch runs after a restart, and the others follow it. The copy then stays idle while
- * their checks are repeated, and finally serves their requests without faults.
+ * their checks are repeated, and serves their requests without faults before a last repeat.
  */
 final class WatchGroup {
     private static final Duration FIRST_CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -65,6 +65,11 @@ final class WatchGroup {
         }
         awaitWindow();
         sendFinalRequests();
+        if (bed.file.expectation().command() != null && bed.file.keepsStatePerRun()) {
+            // The final requests may have committed what a run left. This repeat has the next of the doubling times,
+            // so a check that fails it without faults keeps all its repeats in the window.
+            repeatChecks(bed.file.timing().lateWindow().multipliedBy(2));
+        }
         members.forEach(member -> results.set(member.index(), new WatchResult.Passed(member.run())));
         return results;
     }

@@ -1,0 +1,75 @@
+package org.ldfi.targets.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Judgement;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.RunNotes;
+import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.TargetSpec;
+
+/** Defects of the processes of {@code verdicts.py} that need a request some time after the faults began, or after idle time. */
+@Execution(ExecutionMode.CONCURRENT)
+class LaterRequestsIT extends CampaignTestBase {
+    private static final String ERROR = "error:store.get.item@1";
+    private static final String ONE_RUN = "repeats: 1\n";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--idle-timeout", "--commit-when-idle"})
+    void aRunIsCheckedAgainAfterTheNextRequest(String option) throws Exception {
+        String check = "expect: {command: 'echo violated; test ! -e $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID'}";
+
+        Judgement judgement = judgeFaults("open_transaction " + option, ONE_RUN + check, ERROR);
+
+        assertOutcome(judgement, Outcome.VIOLATION);
+        assertThat(judgement.reason()).contains("violated");
+    }
+
+    @Test
+    void aCheckThatAcceptsOnlyTheLatestRunIsNoFailure() throws Exception {
+        String check =
+                "expect: {command: 'cd $LDFI_SCRATCH_DIRECTORY; grep -qs $LDFI_RUN_ID ids || echo $LDFI_RUN_ID >> ids;"
+                        + " test $(tail -n 1 ids) = $LDFI_RUN_ID'}";
+
+        assertOutcome(judgeFaults("untraced_fallback --fixed", ONE_RUN + check, ERROR), Outcome.PASS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"leaking_pool, VIOLATION", "closing_breaker, PASS", "rate_limit, PASS"})
+    void anErrorThatIsAcceptedUnderFaultsMustNotOutlastRepeatedFaults(String role, Outcome expectedOutcome)
+            throws Exception {
+        assertOutcome(judgeFaults(role, "expect: {may_fail: true, command: 'true'}", ERROR), expectedOutcome);
+    }
+
+    private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(expectedOutcome);
+        assertThat(judgement.notes().flakiness()).isNull();
+        assertThat(judgement.notes().remarks())
+                .noneMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
+    }
+
+    private Judgement judgeFaults(String role, String settings, String... faults) throws Exception {
+        Path file = writeServices(formatVerdictService("front", role) + formatService("store", "leaf", 1)
+                + formatService("backup", "leaf", 1) + "copies: 1\n" + settings);
+        Experiment experiment = HttpTargetTestBase.createExperiment(faults);
+        try (TargetFactory factory = new TargetSpec.HttpServices(
+                        "services.yaml",
+                        Files.readString(file),
+                        directory.resolve("system").toString())
+                .createFactory()) {
+            return EvidenceChecker.checkEvidence(
+                            experiment, factory.openTarget().run(experiment))
+                    .judgement();
+        }
+    }
+}
