@@ -51,6 +51,12 @@ class LaterRequestsIT extends CampaignTestBase {
         assertOutcome(judgeFaults(role, "expect: {may_fail: true, command: 'true'}", ERROR), expectedOutcome);
     }
 
+    @ParameterizedTest
+    @CsvSource({"idle_login, VIOLATION", "idle_login --fixed, PASS"})
+    void aCallThatOnlyFollowsIdleTimeGetsItsFault(String role, Outcome expectedOutcome) throws Exception {
+        assertOutcome(judgeFaults(role, ONE_RUN, "error:store.get.login@1"), expectedOutcome);
+    }
+
     private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(expectedOutcome);
         assertThat(judgement.notes().flakiness()).isNull();

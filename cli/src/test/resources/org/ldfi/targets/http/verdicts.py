@@ -242,9 +242,10 @@ def check_health() -> None:
 def serve_idle_login(request: Request) -> int:
     """After idle time it makes another call, whose failure is not handled."""
     is_expired = time.monotonic() - state.get("last_time", float("inf")) > 1.9
-    status = call(STORE_URLS[0] + "/login", request.context) if is_expired else 200
     state["last_time"] = time.monotonic()
-    return status
+    with suppress(OSError):
+        return call(STORE_URLS[0] + "/login", request.context) if is_expired else 200
+    return 200 if "--fixed" in sys.argv else 500
 
 
 def serve_full_disk(request: Request) -> int:

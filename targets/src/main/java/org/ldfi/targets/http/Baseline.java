@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
  * @param hasOneShape whether all runs are alike, apart from the replicas that they used
  * @param rareRunIndexes the runs that were the first to make some call and that no predecessor announces, as with the flush of a batch
  * @param callKeys the keys of the {@linkplain Observation#collectDistinctCalls distinct calls} of all runs
+ * @param hasIdleRun whether one of {@code runs} followed idle time, and made a call that most others did not
  */
 record Baseline(
         List<Observation> runs,
@@ -36,7 +37,8 @@ record Baseline(
         boolean hasRandomRouting,
         boolean hasOneShape,
         List<Integer> rareRunIndexes,
-        Set<String> callKeys) {
+        Set<String> callKeys,
+        boolean hasIdleRun) {
     static Baseline of(List<Observation> runs) {
         Map<SortedMap<String, String>, SortedMap<String, String>> successors = new HashMap<>();
         Map<SortedMap<String, String>, Observation> predecessors = new LinkedHashMap<>();
@@ -77,7 +79,29 @@ record Baseline(
                 isRandom ? listRareRunIndexes(runs) : List.of(),
                 runs.stream()
                         .flatMap(run -> run.collectDistinctCalls().keySet().stream())
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet()),
+                false);
+    }
+
+    /** Returns this baseline with {@code idleRun}, which is neither its first nor its last run. */
+    Baseline withIdleRun(Observation idleRun) {
+        List<Observation> allRuns = new ArrayList<>(runs);
+        allRuns.add(1, idleRun);
+        Set<String> allServices = new HashSet<>(calledServices);
+        idleRun.streamCalls().map(Call::getService).forEach(allServices::add);
+        Set<String> allKeys = new HashSet<>(callKeys);
+        allKeys.addAll(idleRun.collectDistinctCalls().keySet());
+        return new Baseline(
+                allRuns,
+                predecessors,
+                allServices,
+                rotatingServices,
+                isRandom,
+                hasRandomRouting,
+                false,
+                rareRunIndexes,
+                allKeys,
+                true);
     }
 
     private static List<Integer> listRareRunIndexes(List<Observation> runs) {

@@ -2,6 +2,7 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +56,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
             Baseline baseline = slot.baseline;
             if (baseline == null || slot.settleVersion != trial.settleVersion()) {
                 baseline = bed.withLease(
-                        bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
+                        bed.file.isStateless() && !needsIdleRun(bed) ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
                         new BaselineRecorder(bed, trial, faultFree)::recordBaseline);
                 slot.baseline = baseline;
                 slot.settleVersion = trial.settleVersion();
@@ -150,12 +151,47 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                     && (startCount >= MAX_START_COUNT || runs.stream().allMatch(run -> run.slowPath() == null))) {
                 Baseline baseline = Baseline.of(isStateless ? removeStrayRetries(runs) : runs);
                 checkFirstRun(baseline);
+                Observation idleRun = needsIdleRun(bed) ? recordIdleRun(lease, runs) : null;
+                if (idleRun != null) {
+                    baseline = baseline.withIdleRun(idleRun);
+                    runs.add(idleRun);
+                }
                 runs.forEach(bed.names::publishNames);
                 runs.forEach(run -> bed.failures.addSample(experiment, new Sample(0, run, null)));
                 bed.pool.allowCopies(copy);
                 return baseline;
             }
         }
+    }
+
+    /** A rare call may depend on the time since the last request, as the refresh of a token does, and not on the number of requests. */
+    private static boolean needsIdleRun(TestBed bed) {
+        return bed.hasRareCall && !bed.file.timing().lateWindow().isZero();
+    }
+
+    /** Sends the request after one window of idle time. Returns that run if it passes with a call that most of {@code runs} lack. */
+    private @Nullable Observation recordIdleRun(Lease lease, List<Observation> runs)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (!lease.copy().isHealthy()) {
+            return null;
+        }
+        trial.awaitTime(bed.file.timing().lateWindow());
+        Observation idleRun = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
+        if (idleRun.failure() != null) {
+            bed.failures.addFailure(
+                    experiment, idleRun.failure(), "only after " + runs.size() + " earlier requests and idle time");
+            return null;
+        }
+        bed.names.learnMasks(runs.get(runs.size() - 1), idleRun);
+        trial.checkCurrent();
+        List<String> earlierKeys = runs.stream()
+                .flatMap(run -> run.collectDistinctCalls().keySet().stream())
+                .toList();
+        return idleRun.slowPath() == null
+                        && idleRun.collectDistinctCalls().keySet().stream()
+                                .anyMatch(key -> 2 * Collections.frequency(earlierKeys, key) < runs.size())
+                ? idleRun
+                : null;
     }
 
     /** If most runs are alike, leaves out those that differ only in retries, as after a timeout that no proxy noticed. */

@@ -17,7 +17,8 @@ import org.ldfi.targets.http.ServicesFile.Service;
 
 /**
  * Brings one leased copy into the state that a run of a trial starts from, and sends the requests that follow the run. Phase 0 is
- * the first request after a start, and phase n follows the n-th of the baseline's predecessors. Each further phase is one of its rare runs.
+ * the first request after a start, and phase n follows the n-th of the baseline's predecessors. Each further phase is one of its rare runs,
+ * and the last may follow one window of idle time.
  */
 final class CopyDriver {
     /** How long requests may fail after a fault that closed connections. Common clients reconnect within 2 s. */
@@ -87,10 +88,15 @@ final class CopyDriver {
 
     int countPhases() {
         return countUsualPhases()
-                + (hasRestartableState() ? baseline.rareRunIndexes().size() : 0);
+                + (hasRestartableState() ? baseline.rareRunIndexes().size() : 0)
+                + (baseline.hasIdleRun() ? 1 : 0);
     }
 
-    /** Returns whether only a fixed number of requests after a restart leads to {@code phase}. */
+    boolean isIdlePhase(int phase) {
+        return baseline.hasIdleRun() && phase == countPhases() - 1;
+    }
+
+    /** Returns whether only idle time, or a fixed number of requests after a restart, leads to {@code phase}. */
     boolean isRarePhase(int phase) {
         return phase > baseline.predecessors().size();
     }
@@ -150,6 +156,11 @@ final class CopyDriver {
     /** Restarts the instances as {@link #restartInstances} does, and brings the system into the state of {@code phase}. */
     void restartInPhase(int phase, boolean isWholeSystem)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (isIdlePhase(phase)) {
+            restartInPhase(1, isWholeSystem);
+            trial.awaitTime(bed.file.timing().lateWindow());
+            return;
+        }
         if (isRarePhase(phase)) {
             restartInstances(true);
             while (requestCount < baseline.rareRunIndexes().get(phase - countUsualPhases())) {

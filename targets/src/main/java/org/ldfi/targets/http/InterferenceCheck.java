@@ -116,9 +116,7 @@ final class InterferenceCheck {
         }
         Tally tally = new Tally(trial, baseline, RepeatPolicy.MAJORITY_RUN_COUNT, 0, answer.hasFailed());
         PhaseRunner runner = new PhaseRunner(trial, baseline, lease, tally);
-        runner.addVerifiedRun(Math.min(
-                answer.phase(),
-                baseline.predecessors().size() + baseline.rareRunIndexes().size()));
+        runner.addVerifiedRun(Math.min(answer.phase(), new CopyDriver(trial, baseline, lease).countPhases() - 1));
         if (tally.listSamples().stream().anyMatch(sample -> sample.hasFailed() == answer.hasFailed())) {
             return true;
         }

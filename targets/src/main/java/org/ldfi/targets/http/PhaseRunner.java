@@ -40,6 +40,9 @@ final class PhaseRunner {
     /** The passes on a new system. */
     private final List<Sample> verifiedPasses = new ArrayList<>();
 
+    /** The runs after idle time, including the void ones. */
+    private final List<Observation> idleRuns = new ArrayList<>();
+
     /** The phases whose repeats cannot run on used processes. */
     private final Set<Integer> restartedPhases = new HashSet<>();
 
@@ -95,7 +98,7 @@ final class PhaseRunner {
         Decision decision = tally.getDecision();
         for (; decision == null; decision = tally.getDecision()) {
             for (int phase = 0; phase < driver.countPhases() && tally.getDecision() == null; phase++) {
-                if (!repeatWithoutRestart(phase)) {
+                if (needsRun(phase) && !repeatWithoutRestart(phase)) {
                     addVerifiedRun(phase);
                 }
             }
@@ -110,6 +113,21 @@ final class PhaseRunner {
             }
         }
         return decision;
+    }
+
+    /** A run after idle time costs a window, so it is repeated only if one has failed, or if no other phase fires its faults. */
+    private boolean needsRun(int phase) {
+        return !driver.isIdlePhase(phase)
+                || idleRuns.isEmpty()
+                || idleRuns.stream()
+                        .anyMatch(run -> run.failure() != null
+                                || verifiedPasses.stream()
+                                        .noneMatch(pass -> pass.phase() != phase
+                                                && pass.run()
+                                                        .firedFaults()
+                                                        .faults()
+                                                        .containsAll(run.firedFaults()
+                                                                .faults())));
     }
 
     /** Adds runs on a new system, until one is void neither by a delay nor by the late work of other experiments. */
@@ -434,6 +452,9 @@ final class PhaseRunner {
     /** After any failure but a first one with a delay, only runs on a new system can decide. */
     private Sample addRun(int phase, Observation run, boolean isVerified) {
         Sample sample = tally.addRun(phase, run, isVerified);
+        if (driver.isIdlePhase(phase)) {
+            idleRuns.add(run);
+        }
         VoidCause cause = sample.voidCause();
         if (sample.hasFailed() && (++failureCount > 1 || cause == null || !cause.isDelay())) {
             IntStream.range(0, driver.countPhases()).forEach(restartedPhases::add);
