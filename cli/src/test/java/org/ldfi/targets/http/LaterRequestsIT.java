@@ -1,6 +1,7 @@
 package org.ldfi.targets.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
+import org.ldfi.cli.ExitCode;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
@@ -55,6 +58,29 @@ class LaterRequestsIT extends CampaignTestBase {
     @CsvSource({"idle_login, VIOLATION", "idle_login --fixed, PASS"})
     void aCallThatOnlyFollowsIdleTimeGetsItsFault(String role, Outcome expectedOutcome) throws Exception {
         assertOutcome(judgeFaults(role, ONE_RUN, "error:store.get.login@1"), expectedOutcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"health_checked, VIOLATION", "health_checked --fixed, PASS"})
+    void aRequestAlsoArrivesOnceHealthChecksHaveNoticedTheCrash(String role, Outcome expectedOutcome) throws Exception {
+        assertOutcome(judgeFaults(role, ONE_RUN, "crash:store.0"), expectedOutcome);
+    }
+
+    @Test
+    @ExpectedFailure
+    void aCallThatOnlyFollowsFailedHealthChecksGetsItsFault() throws Exception {
+        String services = formatVerdictService("front", "health_checked --fallback") + formatService("store", "leaf", 1)
+                + formatService("backup", "leaf", 1) + "copies: 1\n" + ONE_RUN;
+
+        runLdfi(
+                        "run",
+                        "--services",
+                        writeServices(services),
+                        "--max-faults=2",
+                        "--fault-kinds=crash",
+                        "--output",
+                        directory.resolve("out"))
+                .assertExitCode(ExitCode.FINDINGS);
     }
 
     private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {

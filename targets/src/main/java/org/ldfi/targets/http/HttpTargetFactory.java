@@ -25,7 +25,6 @@ public final class HttpTargetFactory implements TargetFactory {
     /** Experiments share a window for late work only if they are in progress together. Each takes a worker's threads. */
     private static final int WATCHED_EXPERIMENT_COUNT = 64;
 
-
     private final ServicesFile file;
     private final TestBed bed;
     private final HttpTarget target;
@@ -105,7 +104,7 @@ public final class HttpTargetFactory implements TargetFactory {
                                 + " if they wait for the request's timeout_ms"));
     }
 
-    /** Counts the windows for late work that follow one another: without faults, after the passing sets, and two for each held fault. */
+    /** Counts the windows for late work that follow one another: without faults, after the passing sets, and four for each faulted service. */
     private double countWindows(double experimentCount, int phaseCount, int copyCount) {
         long faultedServiceCount = file.services().stream()
                 .filter(service -> service.proxyRules() != null && !file.isEntry(service))
@@ -116,7 +115,7 @@ public final class HttpTargetFactory implements TargetFactory {
                         sharesWindows
                                 ? experimentCount / WATCHED_EXPERIMENT_COUNT
                                 : experimentCount * phaseCount / copyCount)
-                + 2 * Math.ceil((double) faultedServiceCount / copyCount);
+                + 2 * Math.ceil(2.0 * faultedServiceCount / copyCount);
     }
 
     @Override

@@ -121,11 +121,19 @@ final class LateWorkWatch {
                         .toList());
         if ((late == null || late.decision().flakiness() != null)
                 && (isFirstHolder || bed.settleTimes.needsHold(trial.experiment()))) {
+            Stream<RunMode> modes = isFirstHolder && hasOnlyInstanceFaults(trial)
+                    ? Stream.of(RunMode.HELD, RunMode.DELAYED)
+                    : Stream.of(RunMode.HELD);
             LateFailure held = performWatches(
                     trial,
-                    watches.apply(RunMode.HELD)
-                            .limit(baseline.isUniform(true) ? 1 : Long.MAX_VALUE)
+                    modes.flatMap(mode -> watches.apply(mode).limit(baseline.isUniform(true) ? 1 : Long.MAX_VALUE))
                             .toList());
+            if (held != null
+                    && held.watch().mode() == RunMode.DELAYED
+                    && held.decision().sample().hasFailed()) {
+                bed.notices.add("[" + trial.experiment().faults()
+                        + "] failed for a request that was sent once its faults had lasted for late_window_ms");
+            }
             return held == null ? late : held;
         }
         return late;
@@ -139,8 +147,7 @@ final class LateWorkWatch {
         FaultSet faults = trial.experiment().faults();
         List<String> services =
                 faults.faults().stream().map(Fault::getRealService).distinct().toList();
-        boolean isWholeInstances =
-                faults.faults().stream().noneMatch(fault -> fault.kind().isOnAttempt());
+        boolean isWholeInstances = hasOnlyInstanceFaults(trial);
         if (services.size() != 1
                 || (!isWholeInstances && faults.size() > 1)
                 || !bed.pool.listCopies().get(0).getRegistry().hasLastingFault(faults)) {
@@ -149,6 +156,11 @@ final class LateWorkWatch {
         Experiment holder = holdersByService.computeIfAbsent(
                 List.of(trial.deriveExperiment(FaultSet.EMPTY), services), key -> trial.experiment());
         return isWholeInstances || holder.equals(trial.experiment());
+    }
+
+    private static boolean hasOnlyInstanceFaults(Trial trial) {
+        return trial.experiment().faults().faults().stream()
+                .noneMatch(fault -> fault.kind().isOnAttempt());
     }
 
     private @Nullable LateFailure performWatches(Trial trial, List<Watch> watches)
@@ -246,7 +258,7 @@ final class LateWorkWatch {
     private Placement choosePlacement(Watch watch) {
         boolean canShare = bed.file.isStateless()
                 && watch.baseline().isUniform(false)
-                && watch.mode() != RunMode.HELD
+                && watch.mode() == RunMode.JUDGED
                 && (bed.file.expectation().command() == null || bed.file.keepsStatePerRun())
                 && !bed.executor.checks.mayHaveExpired(
                         watch.trial().experiment(), bed.file.timing().lateWindow());

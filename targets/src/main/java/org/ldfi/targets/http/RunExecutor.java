@@ -74,6 +74,9 @@ final class RunExecutor {
         /** As {@link #JUDGED}, but its faults last for the whole window for late work. */
         HELD,
 
+        /** As {@link #JUDGED}, but its faults begin one window before its request, so that health checks notice them. */
+        DELAYED,
+
         /** A request without faults that directly follows faults. It may have any status that is accepted under faults. */
         RECOVERING,
 
@@ -135,6 +138,9 @@ final class RunExecutor {
                 settleTimes.pollStaleCall(registry);
                 run = registry.beginRun(
                         new RunPlan(faults, lease.isExclusive(), backgroundCommands.getCausedCounts(experiment)));
+                if (mode == RunMode.DELAYED) {
+                    trial.awaitTime(file.timing().lateWindow());
+                }
                 transcript = sendSteps(copy, experiment, run, mode, trial.bed().clock);
                 if (mode == RunMode.HELD && transcript.failure() == null) {
                     holdFaults(trial, copy, run, transcript.record());

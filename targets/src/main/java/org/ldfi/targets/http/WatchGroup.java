@@ -95,8 +95,18 @@ final class WatchGroup {
             }
         }
         Observation run = driver.executeRun(watch.getFaults(), watch.mode());
+        // If responses after idle time also fail without faults, the delayed request may be repeated as later ones are.
+        for (int count = 0;
+                count < RepeatPolicy.MAJORITY_RUN_COUNT
+                        && watch.mode() == RunMode.DELAYED
+                        && bed.hasIdleFailure
+                        && run.isFinalFailure()
+                        && lease.copy().isHealthy();
+                count++) {
+            run = driver.executeRun(watch.getFaults(), RunMode.JUDGED);
+        }
         if (run.failure() != null && isAlone) {
-            boolean isLate = watch.mode() == RunMode.HELD
+            boolean isLate = watch.mode() != RunMode.JUDGED
                     || !run.isFinalFailure()
                     || run.failure().isUntraced();
             results.set(0, new WatchResult.Failed(run, isLate, null));
