@@ -83,6 +83,14 @@ class LaterRequestsIT extends CampaignTestBase {
                 .assertExitCode(ExitCode.FINDINGS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"204, VIOLATION", "503, PASS"})
+    void aReconnectionExplainsAnErrorButNoWrongAnswer(int status, Outcome expectedOutcome) throws Exception {
+        assertOutcome(
+                judgeFaults("reconnecting " + status, ONE_RUN + "expect: {status: [200]}", "crash:store.0"),
+                expectedOutcome);
+    }
+
     private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(expectedOutcome);
         assertThat(judgement.notes().flakiness()).isNull();

@@ -225,6 +225,14 @@ def serve_closing_breaker(request: Request) -> int:
     return 200
 
 
+def serve_reconnecting(request: Request) -> int:
+    """The request after a failed call gets the status in the second argument."""
+    if state.pop("is_broken", False):
+        return int(sys.argv[2])
+    state["is_broken"] = not call_store(request)
+    return 200
+
+
 def serve_health_checked(request: Request) -> int:
     """Handles a failed call, but not a store that three health checks in a row have found down."""
     if state.get("down_count", 0) >= 3:

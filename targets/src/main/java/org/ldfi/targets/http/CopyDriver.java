@@ -303,6 +303,7 @@ final class CopyDriver {
             if (!awaitsReconnection
                     || isOverdue
                     || !run.isFinalFailure()
+                    || (hasSuccessStatus(run) && !bed.hasIdleFailure)
                     || run.hasHung()
                     || !lease.copy().isHealthy()) {
                 return run;
@@ -313,6 +314,12 @@ final class CopyDriver {
             trial.awaitTime(Trial.POLL_INTERVAL);
         }
         return null;
+    }
+
+    /** A caller that is reconnecting reports an error. A failure under a status of 2xx is a wrong answer. */
+    private static boolean hasSuccessStatus(Observation run) {
+        String statuses = run.entry().result();
+        return statuses.startsWith("2", statuses.lastIndexOf(' ') + 1);
     }
 
     /** Returns whether the faults of the trial, or their end, close connections that callers keep. */
