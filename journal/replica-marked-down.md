@@ -1,0 +1,10 @@
+# No judged request met a replica that health checks had marked down
+
+- **Found by** an independent model tester.
+- **How it showed.** A balancer failed every second request once its health check had noticed a crash. The verdict was PASS, with a warning about a refuted failure.
+- **Cause.** A crash began at the instant of the request. A held run kept it for a window, but sent its only request at the start.
+- **Fix.** A set that takes down instances of one service also gets a `DELAYED` watch at each position of the balancers: its faults begin one window before its request.
+- **Test.** `LaterRequestsIT.aRequestAlsoArrivesOnceHealthChecksHaveNoticedTheCrash`.
+- **Cost.** Two windows for each such set and position.
+- **Open.** Sets with further faults get no such run, and a call that only such a run makes gets no faults (`aCallThatOnlyFollowsFailedHealthChecksGetsItsFault`, an expected failure).
+  That needs a delayed phase for every set with a crash, in which each repeat costs a window. It was not tried.
