@@ -140,8 +140,8 @@ public final class ExternalTarget implements Target {
     private Connection startProcess() throws TargetException {
         startGeneration = buildWatch.beginStart();
         try {
-            ProcessTree tree =
-                    ProcessTree.start(command.createBuilder(Map.of()).redirectError(ProcessBuilder.Redirect.INHERIT));
+            ProcessTree tree = ProcessTree.start(ProcessTree.markDaemons(command.createBuilder(Map.of()))
+                    .redirectError(ProcessBuilder.Redirect.INHERIT));
             return new Connection(
                     tree, new LineReader(tree.getProcess().getInputStream(), EvidenceReader.MAX_ANSWER_BYTES));
         } catch (IOException e) {

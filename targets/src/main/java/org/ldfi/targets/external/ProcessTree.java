@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A process and everything that it starts. The tree ends on {@link #close}, and also when this JVM is killed.
@@ -59,10 +60,15 @@ public final class ProcessTree implements AutoCloseable {
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(5);
 
+    /** A tree that is never closed, so its watchdog acts when this JVM ends. */
+    private static @Nullable ProcessTree jvmTree;
+
+    private final String markerName;
     private final Process process;
     private final Process watchdog;
 
-    private ProcessTree(Process process, Process watchdog) {
+    private ProcessTree(String markerName, Process process, Process watchdog) {
+        this.markerName = markerName;
         this.process = process;
         this.watchdog = watchdog;
     }
@@ -93,7 +99,7 @@ public final class ProcessTree implements AutoCloseable {
             Process process = builder.command(command).start();
             watchdog.getOutputStream().write((process.pid() + "\n").getBytes(StandardCharsets.US_ASCII));
             watchdog.getOutputStream().flush();
-            return new ProcessTree(process, watchdog);
+            return new ProcessTree(markerName, process, watchdog);
         } catch (IOException e) {
             watchdog.destroyForcibly();
             throw e;
@@ -120,6 +126,18 @@ public final class ProcessTree implements AutoCloseable {
         while (watchdogs.stream().anyMatch(ProcessTree::isRunning)) {
             Thread.sleep(EXIT_POLL_INTERVAL.toMillis());
         }
+    }
+
+    /**
+     * Marks the processes of {@code builder}, so that daemons which outlive their tree end with this JVM. They do not end sooner, since
+     * other trees may share them.
+     */
+    static synchronized ProcessBuilder markDaemons(ProcessBuilder builder) throws IOException {
+        if (jvmTree == null) {
+            jvmTree = start(new ProcessBuilder("cat"));
+        }
+        builder.environment().put(jvmTree.markerName, "1");
+        return builder;
     }
 
     public Process getProcess() {
