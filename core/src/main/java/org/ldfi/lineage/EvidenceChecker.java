@@ -12,6 +12,7 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
@@ -61,7 +62,10 @@ public final class EvidenceChecker {
             String reason = getReason(evidence).isEmpty() ? root.getResult() : getReason(evidence);
             judgement = createJudgement(
                     addZeroCounts(
-                            addEntryEndpoint(findViolationCause(evidence, root, reason), evidence, root), root, reason),
+                            addEntryEndpoint(
+                                    findViolationCause(evidence, root, reason, experiment.faults()), evidence, root),
+                            root,
+                            reason),
                     reason,
                     tree,
                     evidence);
@@ -107,7 +111,7 @@ public final class EvidenceChecker {
         return tree.getProblem();
     }
 
-    private static Cause findViolationCause(Evidence evidence, TraceNode root, String reason) {
+    private static Cause findViolationCause(Evidence evidence, TraceNode root, String reason, FaultSet faults) {
         FailurePath path = FailurePath.traceFailure(root);
         boolean isUnexplained = path.nodes().size() == 1 && !evidence.structured();
         // If no span explains the failure, and no set of this target is ever predicted, the reason tells causes apart.
@@ -119,7 +123,9 @@ public final class EvidenceChecker {
                         removeNumbers(reason))
                 : path.cause();
         if (evidence.notes() != null && root.getResult().equals(Results.PROCESS_EXITED)) {
-            return NO_ANSWER_CAUSE.withKind(Outcome.VIOLATION).refine("", root.getResult(), removeNumbers(reason));
+            return ExitCauses.refineByFaults(
+                    NO_ANSWER_CAUSE.withKind(Outcome.VIOLATION).refine("", root.getResult(), removeNumbers(reason)),
+                    faults);
         }
         // One missing fallback gives 500 under one fault and 504 under another, so an error status is no effect.
         boolean isErrorStatus = root.getResult().equals(Results.FAIL)

@@ -8,7 +8,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Judgement;
 
-/** Tells the exits of a target command apart. They leave no trace, so only the faults show where they happen. */
+/** Tells the exits of a target command or a real service apart. They leave no trace, so only the faults show where they happen. */
 public final class ExitCauses {
     private static final Cause NO_ANSWER =
             Objects.requireNonNull(EvidenceChecker.judgeTargetFailure("").cause());
@@ -17,13 +17,15 @@ public final class ExitCauses {
 
     /** If {@code cause} is that of a missing answer, returns it with the services and calls of {@code faults} as its endpoint. */
     public static Cause addFaults(Cause cause, FaultSet faults) {
-        return cause.equals(NO_ANSWER)
-                ? cause.refineEndpoint(faults.faults().stream()
-                        .map(ExitCauses::getName)
-                        .distinct()
-                        .sorted()
-                        .collect(Collectors.joining(", ")))
-                : cause;
+        return cause.equals(NO_ANSWER) ? refineByFaults(cause, faults) : cause;
+    }
+
+    static Cause refineByFaults(Cause cause, FaultSet faults) {
+        return cause.refineEndpoint(faults.faults().stream()
+                .map(ExitCauses::getName)
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining(", ")));
     }
 
     /** Returns {@code judgement} as its worker reported it. The faults belong only to the cause of a finding. */

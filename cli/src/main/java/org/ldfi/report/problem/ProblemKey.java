@@ -32,7 +32,8 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
 
     static ProblemKey of(Cause cause) {
         boolean isExit =
-                cause.kind() == Outcome.MISSING_EVIDENCE && cause.subject().equals("target");
+                (cause.kind() == Outcome.MISSING_EVIDENCE && cause.subject().equals("target"))
+                        || cause.subject().equals(Results.PROCESS_EXITED);
         return ofOrigin(cause).withResult(isExit ? Objects.toString(cause.endpoint(), "") : cause.result());
     }
 

@@ -21,7 +21,7 @@ import org.ldfi.report.store.FindingRecord;
 /** The acceptance of a finding or a problem covers no worse outcome of the same faults. */
 @Timeout(240)
 class AcceptanceScopeTest {
-    private static final String RESULT_TARGET = """
+    static final String RESULT_TARGET = """
             from ldfi_plain import Promises, serve_handlers
 
             def run_client(context):

@@ -64,6 +64,12 @@ class FailedResponsesIT {
     }
 
     @Test
+    void exitsOfOneServiceUnderTheFaultsOfTwoCallsAreTwoProblems() {
+        assertThat(runCampaign("exit-charge").readProblems().get(0).id())
+                .isNotEqualTo(runCampaign("exit-refund").readProblems().get(0).id());
+    }
+
+    @Test
     void findingWhoseStoredReasonHasACredentialReplays() {
         Run run = runCampaign("count-2");
         // Releases before 0.4.0 stored the reason without a mask.
@@ -89,7 +95,7 @@ class FailedResponsesIT {
                   bank: {start: 'exec python3 -S %1$s %2$s'}
                 expect: {command: 'echo violated; ! grep -s . "$LDFI_SCRATCH_DIRECTORY/violation"'}
                 """.formatted(
-                        PROGRAM, effect, effect.equals("none") || effect.startsWith("count") ? 0 : 2500));
+                        PROGRAM, effect, effect.matches("none|(count|exit)-.*") ? 0 : 2500));
         Stream<Object> arguments = Stream.of("--services", file, "--max-faults=1", "--fault-kinds=error");
         return new Campaigns(root)
                 .run(effect, Stream.concat(arguments, Stream.of(options)).toArray());

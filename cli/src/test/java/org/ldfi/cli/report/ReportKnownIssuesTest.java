@@ -46,6 +46,36 @@ class ReportKnownIssuesTest {
                 .isEqualTo(listFindingIds("inferred", program, "inferred"));
     }
 
+    @Test
+    @ExpectedFailure
+    void resultsThatDifferOnlyInNonzeroNumbersHaveTwoIds() {
+        assertThat(listFindingIds("low", AcceptanceScopeTest.RESULT_TARGET.formatted("charged 1 of 2"), "whole-run"))
+                .isNotEqualTo(listFindingIds(
+                        "high", AcceptanceScopeTest.RESULT_TARGET.formatted("charged 3 of 2"), "whole-run"));
+    }
+
+    @Test
+    @ExpectedFailure
+    void campaignDoesNotResumeOverAChangedDataFileThatNoCommandNames() {
+        Path program = campaigns.writeFile("rules.py", """
+                from ldfi_plain import serve_handlers
+
+                def run_client(context):
+                    context.call_instance("pay", "bank.0", 50)
+                    return open(__file__ + ".txt").read()
+
+                serve_handlers({"client": run_client, "bank": lambda context: "ok"})
+                """);
+        String command = "PYTHONPATH=examples/targets python3 -B " + program;
+        campaigns.writeFile("rules.py.txt", "pass");
+        campaigns.run("out", "--target-command", command, "--max-experiments=1");
+
+        campaigns.writeFile("rules.py.txt", "refused");
+
+        assertThat(campaigns.run("out", "--target-command", command).path().resolve("earlier-1"))
+                .exists();
+    }
+
     private List<String> listFindingIds(String name, String program, String search) {
         return listFindings(name, program, search).stream()
                 .map(FindingRecord::id)

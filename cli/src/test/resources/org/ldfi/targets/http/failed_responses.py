@@ -24,6 +24,8 @@ class Handler(BaseHTTPRequestHandler):
             HAS_FAILED.set()
             if EFFECT == "breaker":
                 threading.Timer(LATE_WORK_DELAY_S, HAS_FAILED.clear).start()
+            elif EFFECT.startswith("exit-"):
+                os._exit(1)
             elif EFFECT == "late-exit":
                 threading.Timer(LATE_WORK_DELAY_S, os._exit, [1]).start()
             elif EFFECT == "late-violation":
@@ -38,7 +40,8 @@ class Handler(BaseHTTPRequestHandler):
         if self.path == "/retry":
             VIOLATION_FILE.write_text("violated")
         is_refused = HAS_FAILED.is_set() and EFFECT in ("outage", "breaker")
-        self.send_response(200 if self.path != "/order" or (not is_refused and self.call_bank()) else 503)
+        path = "/refund" if EFFECT == "exit-refund" else "/charge"
+        self.send_response(200 if self.path != "/order" or (not is_refused and self.call_bank(path)) else 503)
         self.send_header("Content-Length", "0")
         self.end_headers()
 
