@@ -22,7 +22,7 @@ campaign was refused. ldfi cannot tell that from a deployment, so the refusal st
 **A file that changes during the first start** may be output or a deployment. Refusing changed source files would fail `tsc && node app.js` after every
 edit. A command starts again instead, which makes the question moot: no answer of the older process counts.
 
-**Limit.** Real services do not start again, since their first answer follows a baseline that every later run uses. Only their `build_id` shows a deployment before it.
+Real services do the same, and record their baselines again. What `prepare` writes stays output: it runs only once, and the jars that two machines build differ.
 
 **A timestamp that `prepare` writes into nearby code prevents a resume.** That stays. A `prepare` that pulls new code, under a constant `build_id`, changes
 the same files in the same way, and leaving them out would resume over two builds. The old results are kept, and the message names the file.

@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** `replay` masks the stored reason too.
 
-**Test.** None in the suites; it was checked on a directory that 0.3.0 wrote.
+**Test.** `FailedResponsesIT.findingWhoseStoredReasonHasACredentialReplays`.
 
 **Cost.** None.

@@ -1,0 +1,8 @@
+# An accepted lost charge hid a double charge
+
+- **Found by:** an independent model tester.
+- **Symptom:** "charged 0 times" and "charged 2 times" had one id.
+- **Cause:** Every number in a check's message or a client's result was masked.
+- **Fix:** A count of 0 stays in the cause. Other numbers are **open**: keeping those that repeat in the runs of one set was rejected, since a clock or an order number can repeat there and differ in the confirmation, which would prevent a verdict.
+- **Test:** `FailedResponsesIT.acceptedCountOfZeroDoesNotCoverACountOfTwo`, `AcceptanceScopeTest`; `ReportKnownIssuesTest.resultsThatDifferOnlyInNonzeroNumbersHaveTwoIds` for the rest.
+- **Cost:** Such findings get new ids.
