@@ -26,12 +26,21 @@ class ReportKnownIssuesTest {
     }
 
     @Test
+    void changedSizeInAResultOfAnEarlierFormatIsRefused() throws IOException {
+        assertChangeIsRefused("(\"(max_faults|complete_up_to)\":) 2", "$1 3");
+    }
+
+    @Test
     @ExpectedFailure
-    void changedResultOfAnEarlierFormatIsRefused() throws IOException {
+    void changedReasonInAResultOfAnEarlierFormatIsRefused() throws IOException {
+        assertChangeIsRefused("charges is 2", "charges is 3");
+    }
+
+    private void assertChangeIsRefused(String regex, String replacement) throws IOException {
         Path output = campaigns.root().resolve("out");
         TestCluster.copyTree(Path.of("cli/src/test/resources/org/ldfi/cli/campaign-v3"), output);
         Path result = output.resolve("result.json");
-        Files.writeString(result, Files.readString(result).replaceAll("(\"(max_faults|complete_up_to)\":) 2", "$1 3"));
+        Files.writeString(result, Files.readString(result).replaceAll(regex, replacement));
 
         CommandResult.runLdfi("report", output).assertRefused("damaged");
     }

@@ -73,11 +73,12 @@ record ForeignReplay(
 
     /**
      * Returns whether a logged stop ends the campaign. If that would drop a finding, the campaign is searched again,
-     * unless the user cancelled it.
+     * unless the user cancelled it before any other end.
      */
     boolean inheritStop(StopReason reason) {
+        boolean isCancelled = reason == StopReason.STOP_REASON_CANCELLED && !record.getMayHaveEnded();
         record.setMayHaveEnded(true);
-        return reason == StopReason.STOP_REASON_CANCELLED || canRestoreFindings();
+        return isCancelled || canRestoreFindings();
     }
 
     /** Adds the findings to the status and the export of a campaign that is ending. */

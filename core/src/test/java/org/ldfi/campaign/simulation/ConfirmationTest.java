@@ -60,6 +60,30 @@ class ConfirmationTest {
     }
 
     @Test
+    void brokenMachineWithTheHostNameOfAHealthyOneGivesNoFinding() {
+        SimulatedCluster cluster = SimulatedCluster.start(3, CoordinatorOptions.DEFAULT);
+        SimulatedWorker healthyWorker = cluster.getWorker("worker-2");
+        cluster.workers.forEach(worker -> worker.machine = MachineIds.formatId("host", "boot"));
+        healthyWorker.machine = MachineIds.formatId("host", "other-boot");
+        cluster.workers.forEach(SimulatedWorker::restart);
+        cluster.simulator.runFor(1_000);
+        healthyWorker.getProcess().pause(3_000);
+        cluster.checker.comparesWithOracle = false;
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN);
+        definition.getSearchOptionsBuilder().addInclude("crash:ratings.0");
+        cluster.getTarget("example").behaviour = (run, evidence) ->
+                run.experiment().faults().size() > 0 && !run.host().equals(healthyWorker.host)
+                        ? Breakage.VIOLATION.answer(evidence)
+                        : evidence;
+
+        long id = cluster.submit(definition);
+        cluster.awaitEnd(id, 600_000);
+
+        assertThat(CampaignClient.decodeFindings(cluster.getStatus(id))).isEmpty();
+    }
+
+    @Test
     void aNewLeaderKnowsTheWitnessesFromASnapshot() {
         SimulatedCluster cluster = SimulatedCluster.start(2, CoordinatorOptions.DEFAULT);
         for (int timeMs = 700; timeMs < 60_000; timeMs += 1_500) {

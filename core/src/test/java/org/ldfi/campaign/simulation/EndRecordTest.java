@@ -202,6 +202,22 @@ class EndRecordTest {
     }
 
     @Test
+    void aCancellationAfterAVerdictThatIsSearchedAgainHasNoEffect() {
+        CampaignDefinition.Builder definition = defineCampaign("example", 1);
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) ->
+                run.experiment().faults().getIds().contains("crash:ratings.0")
+                        ? Breakage.NO_ANSWER.answer(evidence)
+                        : evidence;
+        long id = cluster.submit(definition);
+        cluster.awaitEnd(id, TIMEOUT_MS);
+        assertThat(cancelCampaign(id).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+
+        assertThat(replayLog(cluster, EndRecordTest::convertToFormat3).getRunningCampaigns())
+                .hasSize(1);
+    }
+
+    @Test
     void aLogWithoutEndRecordsKeepsTheNoticesOfAVerdict() {
         cluster.addWorker(1);
         CampaignDefinition.Builder definition =

@@ -17,6 +17,7 @@ import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.Disposition;
+import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.LogPosition;
 import org.ldfi.campaign.proto.MembershipRequest;
@@ -41,6 +42,7 @@ import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
+import org.ldfi.solver.proto.OutcomeCode;
 import org.ldfi.solver.proto.RunNotesMessage;
 import org.ldfi.solver.proto.TaskMessage;
 
@@ -322,6 +324,31 @@ class ReportAcceptanceTest {
 
         assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_LIMIT_EXCEEDED);
         assertThat(summary.getStopMessage()).isEqualTo("the answer has too many spans");
+    }
+
+    @Test
+    void aLimitThatOnlyALeftOutWorkerExceedsEndsNoCampaign() {
+        CampaignDefinition.Builder definition = definePassingCampaign().setExperimentDelayMs(1_000);
+        definition.getTargetBuilder().setVersion("worker-1");
+        cluster.getTarget("example").behaviour =
+                (run, evidence) -> new Evidence(true, null, run.host(), true, true, evidence.spans());
+        long id = cluster.submit(definition);
+        cluster.simulator.runUntil(
+                () -> !cluster.getCampaign(id).getStatus(0).getNoticesList().isEmpty(), TIMEOUT_MS);
+        TaskReport.Builder report = TaskReport.newBuilder()
+                .setCampaignId(id)
+                .setTaskId(cluster.getCampaign(id)
+                        .getSearch()
+                        .getOpenTasks()
+                        .iterator()
+                        .next()
+                        .id());
+        report.getFailureBuilder().setKind(FailureKind.FAILURE_KIND_LIMIT_EXCEEDED);
+        report.getControlBuilder().setOutcome(OutcomeCode.OUTCOME_PASS).setTargetVersion("worker-0");
+
+        sendReport(report);
+
+        assertThat(cluster.awaitEnd(id, TIMEOUT_MS).getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
     }
 
     @Test

@@ -4,12 +4,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Finds a non-empty value in a text, also after up to three levels of escaping for a URL or JSON. */
 final class EncodedValuePattern {
+    private static final Map<String, String> ESCAPE_LETTERS =
+            Map.of("\b", "b", "\f", "f", "\n", "n", "\r", "r", "\t", "t");
     /** A shorter value, such as a region, also occurs inside other words, so it is matched only as a whole word. */
     static final int MIN_DISTINCT_LENGTH = 8;
 
@@ -90,7 +93,7 @@ final class EncodedValuePattern {
         String jsonEscape = character.chars().mapToObj("u%04x"::formatted).collect(Collectors.joining(BACKSLASHES));
         String otherForm = character.equals(" ")
                 ? "\\+|" + PERCENT_SIGN + "2[Bb]"
-                : Pattern.quote(new String(bytes, StandardCharsets.ISO_8859_1));
+                : ESCAPE_LETTERS.getOrDefault(character, Pattern.quote(new String(bytes, StandardCharsets.ISO_8859_1)));
         // The group is atomic, since two of its alternatives are equal for an ASCII character.
         return BACKSLASHES + "(?:(?i:" + HexFormat.of().withPrefix(PERCENT_SIGN).formatHex(bytes) + "|" + jsonEscape
                 + ")|(?>" + otherForm + "|" + Pattern.quote(character) + "))";

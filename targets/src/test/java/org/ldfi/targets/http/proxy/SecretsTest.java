@@ -105,6 +105,15 @@ class SecretsTest {
                 .isEqualTo(escape + "${env.SHORT_PASSWORD} 22zq8xw7v");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"qv7\nxk2", "qv8\txk2", "qv9\r\nxk2"})
+    void valueWithAControlCharacterIsMaskedInJson(String value) {
+        Secrets.addSecret("MULTILINE_KEY", value);
+
+        assertThat(Secrets.maskSecrets(JsonMapper.shared().writeValueAsString(value)))
+                .isEqualTo("\"${env.MULTILINE_KEY}\"");
+    }
+
     @Test
     void valueOfManyKilobytesIsMaskedOnlyWhereItIsWhole() {
         String alphabet = "{}[]:,\"\\%25a";
