@@ -44,8 +44,8 @@ Two systems give ldfi the same observations: under a fault the check exits with 
 | drained-duplicate-counts-as-repaired | Two mails were queued, and both were sent. | finding |
 
 Their traces and delays differ, but neither decides it. Let the second system's queue drop the duplicate before it sends: it is now correct, and every call, response and exit code of the
-check is the same, at the same times. So no rule about these runs can be right for both. One more observation separates the first: its check fails with the same reason for a run id that
-no request has had, so it reported a missing effect, and it passes. For the others a pass is unsafe. The verdict is `incomplete`, with a remedy for each case: `settle_ms` declares that the check awaits
+check is the same, at the same times. So no rule about these runs can be right for both. Nor does it help to compare with the check of an unused run id: "exactly one" fails alike for
+none and for two. So a pass is unsafe. The verdict is `incomplete`, with a remedy for each case: `settle_ms` declares that the check awaits
 background work, and a check that reads lasting state gets its finding.
 
 ## Wrong guesses

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
@@ -153,7 +152,7 @@ final class CheckRunner {
                 if (!keepsPassing(check)) {
                     return failure;
                 }
-                recordRepair(trial, check, failure, clock.getNanos() - startNanos);
+                recordRepair(trial, check, clock.getNanos() - startNanos);
                 return null;
             }
         }
@@ -162,11 +161,9 @@ final class CheckRunner {
 
     /**
      * A check that begins to pass may see finished work, or may no longer see a violation, as when a queue has drained. Only a resend after the
-     * end of the faults, a similar delay without any fault, or a {@code failure} that reports a missing effect speaks for the first.
-     * Otherwise no run can tell, and there is no verdict.
+     * end of the faults, or a similar delay without any fault, speaks for the first. Otherwise no run can tell, and there is no verdict.
      */
-    private void recordRepair(Trial trial, Check check, Failure failure, long delayNanos)
-            throws IOException, InterruptedException {
+    private void recordRepair(Trial trial, Check check, long delayNanos) {
         TestBed bed = trial.bed();
         if (!check.copy().getRegistry().pollIdleCommands().isEmpty()) {
             bed.settleTimes.requireHold(trial.experiment());
@@ -177,25 +174,12 @@ final class CheckRunner {
         if (faultFree.equals(trial.experiment())) {
             repairNanosByRequest.merge(faultFree, delayNanos, Math::max);
         } else if (!bed.settleTimes.needsHold(trial.experiment())
-                && (usualDelayNanos == null || delayNanos > 2 * usualDelayNanos + REPAIR_MARGIN.toNanos())
-                && !isMissingEffect(check, failure)) {
+                && (usualDelayNanos == null || delayNanos > 2 * usualDelayNanos + REPAIR_MARGIN.toNanos())) {
             bed.notices.add(
                     RunNotes.GAP_PREFIX + "expect.command failed after a run of ["
                             + trial.experiment().faults() + "], and passed later without any call. If it"
                             + " awaits work in the background, raise settle_ms above the time of that work; if it saw a violation that has vanished, make it read state that lasts");
         }
-    }
-
-    /**
-     * Returns whether the command prints the reason of {@code failure} also for a run id that no request has had. That reason then
-     * means that the request's work is not done, and only that work, not the loss of state, can make the command pass.
-     */
-    private boolean isMissingEffect(Check check, Failure failure) throws IOException, InterruptedException {
-        Check control =
-                new Check(check.copy(), check.experiment(), UUID.randomUUID().toString(), check.response(), false);
-        return failure.result() != null
-                && !failure.reason().equals(OutcomeCheck.DEFAULT_CHECK_REASON)
-                && failure.equals(runCommand(control, true));
     }
 
     private boolean keepsPassing(Check check) throws IOException, InterruptedException {

@@ -18,7 +18,6 @@ import tools.jackson.databind.json.JsonMapper;
 record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
 
     static final String NO_RESPONSE = "no response";
-    static final String DEFAULT_CHECK_REASON = "the check command failed";
     static final String REMEDY = "correct the services, the request or 'expect'";
 
     /** Returns how the response of any step fails, or null. */
@@ -75,7 +74,7 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
         try (LoggedProcess check = LoggedProcess.start("expect", builder, logFile)) {
             int exitCode = check.awaitExit(timeout).orElse(-1);
             String lastLine = VaryingText.maskText(
-                    check.readRedactedLogEnd().lines().reduce(DEFAULT_CHECK_REASON, (previous, line) -> line));
+                    check.readRedactedLogEnd().lines().reduce("the check command failed", (previous, line) -> line));
             String remedy = "make 'expect.command' exit with 0 for a pass and 1 for a violation";
             return switch (exitCode) {
                 case 0 -> null;
