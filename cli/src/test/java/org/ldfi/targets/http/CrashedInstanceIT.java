@@ -46,7 +46,12 @@ class CrashedInstanceIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"queue, crash:worker.0", "failover, crash:worker.0", "outbox, crash-during:worker.get.orders@1"})
+    @CsvSource({
+        "queue, crash:worker.0",
+        "single-session, crash:worker.0",
+        "failover, crash:worker.0",
+        "outbox, crash-during:worker.get.orders@1"
+    })
     void systemThatSurvivesARealCrashPasses(String variant, String fault) throws IOException {
         runCampaign(variant, fault, "CACHE_0_UPSTREAM_ADDRESS").assertExitCode(ExitCode.OK);
     }

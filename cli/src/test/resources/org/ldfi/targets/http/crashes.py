@@ -79,12 +79,18 @@ def place_order(order_id: str, traceparent: str) -> bool:
     except OSError:
         if VARIANT == "failover" and not await_session_end():
             return False
-    if VARIANT == "failover":
+    if VARIANT in ("failover", "single-session"):
         store_order(order_id)
     return True
 
 
 class Handler(BaseHTTPRequestHandler):
+    def do_POST(self) -> None:
+        """Serves the check over a session that is never opened again."""
+        session.sendall(b"*2\r\n$3\r\nGET\r\n$1\r\nk\r\n")
+        self.send_response(204 if session.recv(100) else 500)
+        self.end_headers()
+
     def do_GET(self) -> None:
         order_id = self.path.partition("=")[2]
         if ROLE == "worker" and VARIANT == "outbox":
@@ -100,7 +106,11 @@ class Handler(BaseHTTPRequestHandler):
                 store_order(order_id)
 
 
+if ROLE == "worker" and VARIANT == "single-session":
+    session = socket.create_connection(("127.0.0.1", int(os.environ["CACHE_0_ADDRESS"].split(":")[1])))
 if ROLE == "check":
+    if VARIANT == "single-session":
+        urllib.request.urlopen(os.environ["WORKER_UPSTREAM_URL"], b"").close()
     if VARIANT != "idle" and read_last_value(send_command("EXISTS", os.environ["LDFI_RUN_ID"])) == "0":
         print("the order is missing")
         sys.exit(1)

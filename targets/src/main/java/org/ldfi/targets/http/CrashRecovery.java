@@ -6,8 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.targets.http.Deployment.Instance;
+import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 
 /**
@@ -88,6 +90,24 @@ final class CrashRecovery {
         } finally {
             copy.endRun();
         }
+    }
+
+    /**
+     * Runs the first {@code check} of a run.
+     *
+     * @throws DisturbedRunException if it has failed without reaching its database, and a resumed process may not have reconnected
+     */
+    @Nullable
+    Failure runCheck(CheckRunner checks, CheckRunner.Check check)
+            throws DisturbedRunException, IOException, InterruptedException {
+        long commandCount = check.copy().getRegistry().getOutsideCommandCount();
+        Failure failure = checks.runCheck(check);
+        if (failure != null
+                && checks.usesTcpProxy()
+                && commandCount == check.copy().getRegistry().getOutsideCommandCount()) {
+            requireRestarts(check.copy());
+        }
+        return failure;
     }
 
     /** Describes the coverage gap of an {@code instance} that needs a restart and has no process of its own. */

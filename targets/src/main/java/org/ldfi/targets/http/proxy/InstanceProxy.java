@@ -113,7 +113,7 @@ final class InstanceProxy {
     /** Ends the sessions and subscriptions that crashed instances have with this one. Runs on the event loop. */
     void disconnectCrashedCallers() {
         List.copyOf(untracedConnections).stream()
-                .filter(ConnectionFaults::isStanding)
+                .filter(connection -> connection.isStanding() && !isDown())
                 .forEach(ConnectionFaults::disconnectCrashedCaller);
     }
 
