@@ -132,7 +132,10 @@ final class CallerProcesses {
     private Map<ProcessHandle, Set<String>> findServers() throws IOException {
         Map<ProcessHandle, Set<String>> servers = instancesByServer;
         if (servers == null || !servers.keySet().stream().allMatch(ProcessHandle::isAlive)) {
-            List<TcpSocket> sockets = listListeningSockets();
+            List<TcpSocket> sockets = new ArrayList<>();
+            for (int readCount = 0; readCount < MAX_READ_COUNT; readCount++) {
+                sockets.addAll(listListeningSockets());
+            }
             servers = new HashMap<>();
             for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
                 Set<String> served = listServedInstances(listOpenSockets(Stream.of(process)), sockets);

@@ -175,7 +175,7 @@ final class RunExecutor {
             runCheck = new Check(copy, experiment, run.getId(), transcript.getLastResponse(), isFirstRequest);
             if (failure == null || failure.equals(transcript.failure())) {
                 // Accepting a failed response must not also accept the state that it leaves.
-                checkFailure = checks.runCheck(runCheck);
+                checkFailure = crashRecovery.runCheck(checks, runCheck);
             }
             List<Instance> lateSenders = endFaults(copy, run, new RecoveryKey(experiment, checkFailure != null));
             if (checkFailure != null && resendingInstances.isEmpty()) {

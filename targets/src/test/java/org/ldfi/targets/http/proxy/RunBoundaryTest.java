@@ -37,7 +37,7 @@ class RunBoundaryTest {
     void streamThatOnlyAFaultOpensLetsItsRunEnd() throws Exception {
         openStreamAfterFault();
 
-        assertThat(fixture.run.awaitIdle(Duration.ZERO, Duration.ofSeconds(20))).isTrue();
+        assertThat(fixture.run.awaitIdle(Duration.ZERO, Duration.ofSeconds(4))).isTrue();
     }
 
     @Test
