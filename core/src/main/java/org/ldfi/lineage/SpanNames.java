@@ -35,7 +35,9 @@ public final class SpanNames {
     /** Returns the name of the call of the attempt {@code rpcName} with {@code _} for each id. */
     public static String maskIds(String rpcName) {
         String name = removeFields(rpcName);
-        return ID_SEGMENT.matcher(name).replaceAll(match -> NUMBERED_WORD.matcher(match.group()).matches() ? "$0" : "_");
+        return ID_SEGMENT
+                .matcher(name)
+                .replaceAll(match -> NUMBERED_WORD.matcher(match.group()).matches() ? "$0" : "_");
     }
 
     /** As {@link #maskIds(String)} in release 0.3.0, which also took each numbered word for an id. */

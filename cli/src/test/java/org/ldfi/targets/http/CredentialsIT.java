@@ -26,8 +26,7 @@ class CredentialsIT {
     void noCredentialIsStoredOrPrintedAndTheFindingReplays() throws IOException {
         Path output = directory.resolve("out");
 
-        assertThat(collectTexts(output))
-                .doesNotContain("Leaked");
+        assertThat(collectTexts(output)).doesNotContain("Leaked");
 
         assertThat(runLdfi("fault-sets", output).out().lines())
                 .singleElement()

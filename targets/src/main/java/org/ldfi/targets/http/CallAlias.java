@@ -1,12 +1,12 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.lineage.AliasCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.ldfi.lineage.AliasCheck;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Exchange;
 import org.ldfi.model.Experiment;
@@ -35,8 +35,13 @@ record CallAlias(String path, String localPath) {
 
     /** Returns whether two of {@code faults} would be on one attempt. */
     boolean mergesFaults(FaultSet faults) {
-        List<String> locations = faults.faults().stream().map(Fault::getLocation).distinct().toList();
-        return locations.stream().map(location -> replacePrefix(location, path, localPath)).distinct().count() < locations.size();
+        List<String> locations =
+                faults.faults().stream().map(Fault::getLocation).distinct().toList();
+        return locations.stream()
+                        .map(location -> replacePrefix(location, path, localPath))
+                        .distinct()
+                        .count()
+                < locations.size();
     }
 
     Experiment resolveExperiment(Experiment experiment) {

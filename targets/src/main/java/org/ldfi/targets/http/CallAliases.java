@@ -1,13 +1,13 @@
 package org.ldfi.targets.http;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Deque;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -40,7 +40,8 @@ final class CallAliases {
      * Returns the {@code evidence} of {@code localExperiment} with the names that the faults of {@code experiment} use, or null if
      * {@code experiment} must run again with other aliases.
      */
-    synchronized @Nullable Evidence acceptEvidence(Experiment experiment, Experiment localExperiment, Evidence evidence) {
+    synchronized @Nullable Evidence acceptEvidence(
+            Experiment experiment, Experiment localExperiment, Evidence evidence) {
         boolean isFailure = Boolean.FALSE.equals(evidence.passed())
                 && Objects.requireNonNull(evidence.notes()).flakiness() == null;
         return resolveExperiment(experiment).equals(localExperiment) && (isFailure || !rejectCandidate(experiment))
@@ -94,7 +95,8 @@ final class CallAliases {
         List<CallAlias> aliases = localAttempts.stream()
                 .map(localAttempt -> new CallAlias(prefix + attempt, prefix + localAttempt))
                 .filter(alias -> !alias.mergesFaults(experiment.faults())
-                        && !resolveExperiment(alias.resolveExperiment(experiment)).equals(experiment))
+                        && !resolveExperiment(alias.resolveExperiment(experiment))
+                                .equals(experiment))
                 .limit(MAX_CANDIDATE_COUNT)
                 .toList();
         if (!aliases.isEmpty()) {

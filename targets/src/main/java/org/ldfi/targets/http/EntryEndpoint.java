@@ -27,6 +27,8 @@ final class EntryEndpoint {
     private static String formatValue(String value) {
         String segment = URLEncoder.encode(VaryingText.maskText(value), StandardCharsets.UTF_8);
         // An escape has digits, but is no id.
-        return segment.contains("%") ? segment : SpanNames.maskIds("." + segment).substring(1);
+        return segment.contains("%")
+                ? segment
+                : SpanNames.maskIds("." + segment).substring(1);
     }
 }

@@ -56,7 +56,8 @@ final class EvidenceBuilder {
     }
 
     /** As above, with the {@link EntryEndpoint} as the input of the root. */
-    static Evidence buildEvidence(Observation run, List<CallSite> refusedCalls, RunNotes notes, @Nullable String endpoint) {
+    static Evidence buildEvidence(
+            Observation run, List<CallSite> refusedCalls, RunNotes notes, @Nullable String endpoint) {
         Failure failure = run.failure();
         String result = failure == null ? null : failure.result();
         EvidenceBuilder builder = new EvidenceBuilder(refusedCalls);
@@ -65,7 +66,7 @@ final class EvidenceBuilder {
                 FailurePath.ENTRY_PREFIX + run.entry().getService(),
                 Objects.requireNonNullElse(result, Results.PASS),
                 run.entry(),
- endpoint);
+                endpoint);
         Boolean passed = (failure != null && result == null) ? null : Boolean.valueOf(failure == null);
         return new Evidence(
                 passed,
