@@ -4,5 +4,5 @@
 - **Symptom:** A deployment after the search could resolve an earlier finding.
 - **Cause:** Reruns compared only `version`.
 - **Fix:** They compare all ids and checksums. A campaign's summary holds them.
-- **Test:** `EarlierFindingsTest.rerunOnAnotherBuildIsNoAnswer`.
+- **Test:** `EarlierFindingsTest.rerunOrSearchOnAnotherBuildIsNoAnswer`.
 - **Cost:** None measured.

@@ -309,20 +309,21 @@ class EarlierFindingsTest {
         assertThat(execute("compare", monday.path(), tuesday.getPath()).out()).contains("1 ongoing, 0 unknown");
     }
 
-    @Test
-    void rerunOnAnotherBuildIsNoAnswer() {
+    @ParameterizedTest
+    @CsvSource({"bank, No rerun gave an answer", "vault, No rerun reached its faults"})
+    void rerunOrSearchOnAnotherBuildIsNoAnswer(String service, String explanation) {
         Run monday = runCommand("monday", "error", 2);
         Path program = campaigns.writeFile("deployed.py", """
                 from ldfi_plain import serve_handlers
 
                 def run_client(context):
-                    if all(context.call_instance("pay", f"bank.{index}", 50) != "ok" for index in range(2)):
+                    if all(context.call_instance("pay", f"%s.{index}", 50) != "ok" for index in range(2)):
                         with open(__file__, "a") as source:
                             source.write("# Only the rerun has both faults, and meets this deployment.")
                     return "pass"
 
-                serve_handlers({"client": run_client, "bank": lambda context: "ok"}, "constant")
-                """);
+                serve_handlers({"client": run_client, "%1$s": lambda context: "ok"}, "constant")
+                """.formatted(service));
 
         Run tuesday = campaigns.run(
                 "tuesday",
@@ -334,7 +335,7 @@ class EarlierFindingsTest {
                 monday.path());
 
         assertThat(tuesday.invocation().assertExitCode(ExitCode.INCOMPLETE).out())
-                .contains("1 unknown, 0 resolved");
+                .containsIgnoringWhitespaces("1 unknown, 0 resolved", explanation);
     }
 
     @Test

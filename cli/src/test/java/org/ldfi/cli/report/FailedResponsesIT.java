@@ -95,7 +95,7 @@ class FailedResponsesIT {
                   bank: {start: 'exec python3 -S %1$s %2$s'}
                 expect: {command: 'echo violated; ! grep -s . "$LDFI_SCRATCH_DIRECTORY/violation"'}
                 """.formatted(
-                        PROGRAM, effect, effect.matches("none|(count|exit)-.*") ? 0 : 2500));
+                        PROGRAM, effect, effect.matches("none|(count|exit)-.*") ? 0 : 4000));
         Stream<Object> arguments = Stream.of("--services", file, "--max-faults=1", "--fault-kinds=error");
         return new Campaigns(root)
                 .run(effect, Stream.concat(arguments, Stream.of(options)).toArray());

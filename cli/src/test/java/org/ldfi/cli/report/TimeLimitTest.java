@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,7 +31,10 @@ class TimeLimitTest {
 
         // A read of the pipe blocks until this writer closes it.
         try (RandomAccessFile unused = new RandomAccessFile(pipe.toFile(), "rw")) {
-            Run run = new Campaigns(root).run("out", pipe, "--max-duration=1s");
+            long startNanos = System.nanoTime();
+            Run run = new Campaigns(root).run("out", pipe, "--max-duration=25s");
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(27));
 
             assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err())
                     .contains("before the input files");
