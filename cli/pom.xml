@@ -80,7 +80,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- Each integration test starts processes of its own. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>0.2C</forkCount>
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <argLine>-Xmx2g</argLine>
           <systemPropertyVariables>
