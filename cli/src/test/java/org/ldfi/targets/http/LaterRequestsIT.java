@@ -55,7 +55,7 @@ class LaterRequestsIT extends CampaignTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"idle_login, VIOLATION", "idle_login --fixed, PASS"})
+    @CsvSource({"idle_login, VIOLATION", "idle_login --fixed, PASS", "drifting_login --fixed, PASS"})
     void aCallThatOnlyFollowsIdleTimeGetsItsFault(String role, Outcome expectedOutcome) throws Exception {
         assertOutcome(judgeFaults(role, ONE_RUN, "error:store.get.login@1"), expectedOutcome);
     }

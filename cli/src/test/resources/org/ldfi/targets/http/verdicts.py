@@ -258,6 +258,17 @@ def serve_idle_login(request: Request) -> int:
     return 200 if "--fixed" in sys.argv else 500
 
 
+def serve_drifting_login(request: Request) -> int:
+    """As idle_login. The sixth request also makes that call until it has failed there, as timing can have it."""
+    marker_path = Path(os.environ["COUNT_FILE"]).with_suffix(".failed")
+    if next(counter) == 5 and not marker_path.exists():
+        try:
+            call(STORE_URLS[0] + "/login", request.context)
+        except OSError:
+            marker_path.touch()
+    return serve_idle_login(request)
+
+
 def serve_full_disk(request: Request) -> int:
     """On the machine `a`, every request fails for good from the first failed call on."""
     if not call_store(request) and Path.cwd().name == "machine-a":

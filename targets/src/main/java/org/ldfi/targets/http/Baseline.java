@@ -76,15 +76,18 @@ record Baseline(
                 isRandom,
                 isRandom && !hasFixedRotation(runs),
                 runs.stream().map(run -> run.getShape(false)).distinct().count() == 1,
-                isRandom ? listRareRunIndexes(runs) : List.of(),
+                isRandom ? listRareRunIndexes(runs, Set.of()) : List.of(),
                 runs.stream()
                         .flatMap(run -> run.collectDistinctCalls().keySet().stream())
                         .collect(Collectors.toSet()),
                 false);
     }
 
-    /** Returns this baseline with {@code idleRun}, which is neither its first nor its last run. */
-    Baseline withIdleRun(Observation idleRun) {
+    /**
+     * Returns this baseline of {@code recordedRuns} with {@code idleRun}, which is neither its first nor its last run. The calls of that
+     * run make no other run rare, because the index at which a time expires varies.
+     */
+    Baseline withIdleRun(List<Observation> recordedRuns, Observation idleRun) {
         List<Observation> allRuns = new ArrayList<>(runs);
         allRuns.add(1, idleRun);
         Set<String> allServices = new HashSet<>(calledServices);
@@ -99,13 +102,16 @@ record Baseline(
                 isRandom,
                 hasRandomRouting,
                 false,
-                rareRunIndexes,
+                isRandom
+                        ? listRareRunIndexes(
+                                recordedRuns, idleRun.collectDistinctCalls().keySet())
+                        : List.of(),
                 allKeys,
                 true);
     }
 
-    private static List<Integer> listRareRunIndexes(List<Observation> runs) {
-        Set<String> callKeys = new HashSet<>();
+    private static List<Integer> listRareRunIndexes(List<Observation> runs, Set<String> idleCallKeys) {
+        Set<String> callKeys = new HashSet<>(idleCallKeys);
         List<Integer> indexes = new ArrayList<>();
         for (int index = 0; index < runs.size(); index++) {
             Observation run = runs.get(index);

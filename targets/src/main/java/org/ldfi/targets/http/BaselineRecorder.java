@@ -149,11 +149,12 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
             // A timeout without a fault comes from a cold process or a busy machine, unless it comes every time.
             if (failure == null
                     && (startCount >= MAX_START_COUNT || runs.stream().allMatch(run -> run.slowPath() == null))) {
-                Baseline baseline = Baseline.of(isStateless ? removeStrayRetries(runs) : runs);
+                List<Observation> typicalRuns = isStateless ? removeStrayRetries(runs) : runs;
+                Baseline baseline = Baseline.of(typicalRuns);
                 checkFirstRun(baseline);
                 Observation idleRun = needsIdleRun(bed) ? recordIdleRun(lease, runs) : null;
                 if (idleRun != null) {
-                    baseline = baseline.withIdleRun(idleRun);
+                    baseline = baseline.withIdleRun(typicalRuns, idleRun);
                     runs.add(idleRun);
                 }
                 runs.forEach(bed.names::publishNames);
@@ -172,14 +173,17 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
     /** Sends the request after one window of idle time. Returns that run if it passes with a call that most of {@code runs} lack. */
     private @Nullable Observation recordIdleRun(Lease lease, List<Observation> runs)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        if (!lease.copy().isHealthy()) {
-            return null;
-        }
-        trial.awaitTime(bed.file.timing().lateWindow());
+        // After the earlier runs, a call that depends on the number of requests could pass for one that follows idle
+        // time.
+        lease.copy().restartSystem();
+        bed.warmUp(trial, lease);
         Observation idleRun = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
+        if (idleRun.failure() == null) {
+            trial.awaitTime(bed.file.timing().lateWindow());
+            idleRun = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
+        }
         if (idleRun.failure() != null) {
-            bed.failures.addFailure(
-                    experiment, idleRun.failure(), "only after " + runs.size() + " earlier requests and idle time");
+            bed.failures.addFailure(experiment, idleRun.failure(), "no fault was injected");
             return null;
         }
         bed.names.learnMasks(runs.get(runs.size() - 1), idleRun);

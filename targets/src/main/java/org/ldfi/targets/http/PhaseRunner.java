@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -39,6 +41,8 @@ final class PhaseRunner {
 
     /** The passes on a new system. */
     private final List<Sample> verifiedPasses = new ArrayList<>();
+
+    private final Map<Integer, Sample> latestSamplesByPhase = new HashMap<>();
 
     /** The runs after idle time, including the void ones. */
     private final List<Observation> idleRuns = new ArrayList<>();
@@ -115,14 +119,16 @@ final class PhaseRunner {
         return decision;
     }
 
-    /** A run after idle time costs a window, so it is repeated only if one has failed, or if no other phase fires its faults. */
+    /** A run after idle time costs a window, so it is repeated only if one has failed, or if no other phase has just passed with its faults. */
     private boolean needsRun(int phase) {
         return !driver.isIdlePhase(phase)
                 || idleRuns.isEmpty()
                 || idleRuns.stream()
                         .anyMatch(run -> run.failure() != null
-                                || verifiedPasses.stream()
+                                || latestSamplesByPhase.values().stream()
                                         .noneMatch(pass -> pass.phase() != phase
+                                                && pass.isCounted()
+                                                && !pass.hasFailed()
                                                 && pass.run()
                                                         .firedFaults()
                                                         .faults()
@@ -452,6 +458,7 @@ final class PhaseRunner {
     /** After any failure but a first one with a delay, only runs on a new system can decide. */
     private Sample addRun(int phase, Observation run, boolean isVerified) {
         Sample sample = tally.addRun(phase, run, isVerified);
+        latestSamplesByPhase.put(phase, sample);
         if (driver.isIdlePhase(phase)) {
             idleRuns.add(run);
         }
