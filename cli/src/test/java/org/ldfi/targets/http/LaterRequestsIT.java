@@ -28,11 +28,11 @@ class LaterRequestsIT extends CampaignTestBase {
     private static final String ONE_RUN = "repeats: 1\n";
 
     @ParameterizedTest
-    @ValueSource(strings = {"--idle-timeout", "--commit-when-idle"})
-    void aRunIsCheckedAgainAfterTheNextRequest(String option) throws Exception {
+    @ValueSource(ints = {0, 2000})
+    void aRunIsCheckedAgainAfterTheNextRequest(int windowMs) throws Exception {
         String check = "expect: {command: 'echo violated; test ! -e $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID'}";
 
-        Judgement judgement = judgeFaults("open_transaction " + option, ONE_RUN + check, ERROR);
+        Judgement judgement = judgeFaults(windowMs, "open_transaction " + windowMs, ONE_RUN + check, ERROR);
 
         assertOutcome(judgement, Outcome.VIOLATION);
         assertThat(judgement.reason()).contains("violated");
@@ -99,12 +99,16 @@ class LaterRequestsIT extends CampaignTestBase {
     }
 
     private Judgement judgeFaults(String role, String settings, String... faults) throws Exception {
+        return judgeFaults(2000, role, settings, faults);
+    }
+
+    private Judgement judgeFaults(int windowMs, String role, String settings, String... faults) throws Exception {
         Path file = writeServices(formatVerdictService("front", role) + formatService("store", "leaf", 1)
                 + formatService("backup", "leaf", 1) + "copies: 1\n" + settings);
         Experiment experiment = HttpTargetTestBase.createExperiment(faults);
         try (TargetFactory factory = new TargetSpec.HttpServices(
                         "services.yaml",
-                        Files.readString(file),
+                        Files.readString(file).replace("late_window_ms: 2000", "late_window_ms: " + windowMs),
                         directory.resolve("system").toString())
                 .createFactory()) {
             return EvidenceChecker.checkEvidence(

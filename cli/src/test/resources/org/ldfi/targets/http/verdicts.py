@@ -205,13 +205,13 @@ def serve_leaking_pool(request: Request) -> int:
 def serve_open_transaction(request: Request) -> int:
     """The next request whose call succeeds commits the write of one whose call has failed.
 
-    With --idle-timeout, only within 1.9 s; with --commit-when-idle, only after that time.
+    The write must be at least as many milliseconds old as the second argument says.
     """
     if not call_store(request):
         open_transactions[request.query.split("_")[0]] = time.monotonic()
         return 200
     for run_id, start_time in open_transactions.items():
-        if ("--commit-when-idle" if time.monotonic() - start_time > 1.9 else "--idle-timeout") in sys.argv:
+        if time.monotonic() - start_time >= int(sys.argv[2]) / 1000:
             mark_violation(run_id)
     return 200
 
