@@ -11,4 +11,4 @@
   them apart, against which a weak password could be guessed. A process remembers its
   last 4,096 saved tokens, and cannot recognize one in a path before a step has saved it.
 
-The masking of call names was [undone](masked-call-names-merge-calls.md), so that part is open.
+Call names have since got [digests](masked-call-names-merge-calls.md) in place of `_`.

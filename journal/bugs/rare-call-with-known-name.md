@@ -5,4 +5,4 @@
 - **Cause:** Rare calls were recognized by their names alone.
 - **Fix:** A further call of one name counts if its target or body differs, up to eight of them.
 - **Test:** `PassEvidenceIT.aRareCallWithTheNameOfAUsualOneBecomesAnInjectionPoint`.
-- **Cost:** A rare call that equals an earlier one of its run still looks like a stray retry.
+- **Cost:** A rare call that equals an earlier one of its run needed [a further fix](rare-call-equals-earlier-call.md).

@@ -5,4 +5,4 @@
 - **Cause:** The mask for ids in URLs applied to every call's name.
 - **Fix:** A call that declares its endpoint, as each of a mesh does, is not masked. In a command's calls, a word with a number is kept.
 - **Test:** `DistinctDefectsTest.eachEndpointAndStepHasOneFindingUnderAnyNameOfItsCallers`.
-- **Cost:** New ids. In a URL, `h264` still counts as an id, since `user42` looks the same.
+- **Cost:** New ids. URLs [followed later](templated-paths-share-finding-id.md).

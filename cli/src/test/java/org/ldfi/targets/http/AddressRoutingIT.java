@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
 import org.ldfi.targets.TargetFactory;
@@ -43,6 +44,30 @@ class AddressRoutingIT extends HttpTargetTestBase {
         assertThat(evidence.notes().flakiness()).contains("did not fire");
     }
 
+    @Test
+    @ExpectedFailure
+    void aWorkerPassesTheToleratedCrashThatAWorkerWithOtherPortsNamed() throws Exception {
+        TargetFactory factory = createFactory(SORT_BY_PORT, 2);
+        factory.joinCampaign(new FakeCampaignLog());
+
+        assertThat(runExperiment(factory, "crash:cache.2").notes().flakiness()).isNull();
+    }
+
+    /** With the campaign's ports, the required key was on {@code cache.0}. Now an optional one is. */
+    @Test
+    @ExpectedFailure
+    void aFindingReplaysIfItsReplicaNowHoldsAnotherKey() throws Exception {
+        services.addService("entry", "", call -> {
+            List<URI> urls = SORT_BY_PORT.apply(readReplicaUrls());
+            services.sendCall(call, urls.get(0).resolve("/optional"), "", FakeServices.LONG_TIMEOUT);
+            String result = services.sendCall(call, urls.get(1).resolve("/required"), "", FakeServices.LONG_TIMEOUT);
+            return result.equals("unavailable") ? 500 : 200;
+        });
+
+        assertThat(judgeEvidence(runExperiment(createFactory(), "crash:cache.0"), "crash:cache.0"))
+                .isEqualTo(Outcome.VIOLATION);
+    }
+
     /** The entry service fails if the first {@code attemptCount} replicas in the order of {@code ranking} refuse its connection. */
     private TargetFactory createFactory(UnaryOperator<List<URI>> ranking, int attemptCount) throws IOException {
         services.addService("entry", "", call -> {
@@ -53,6 +78,10 @@ class AddressRoutingIT extends HttpTargetTestBase {
             }
             return 500;
         });
+        return createFactory();
+    }
+
+    private TargetFactory createFactory() {
         return services.createFactory("path: /", """
                   cache:
                     start: '[ $LDFI_INSTANCE != cache.0 ] || printf %s $CACHE_URLS > urls; exec python3 -S -m http.server --bind 127.0.0.1 $PORT'

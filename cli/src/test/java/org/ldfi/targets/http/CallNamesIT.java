@@ -13,18 +13,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.model.CampaignContext;
+import org.ldfi.ExpectedFailure;
+import org.ldfi.lineage.NameDigests;
 import org.ldfi.model.Evidence;
-import org.ldfi.model.Experiment;
 import org.ldfi.model.Outcome;
-import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.http.FakeServices.Call;
@@ -38,40 +36,6 @@ class CallNamesIT extends HttpTargetTestBase {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final AtomicInteger callCount = new AtomicInteger();
     private final AtomicBoolean swapsCalls = new AtomicBoolean(true);
-
-    private static final class CampaignLog implements CampaignContext {
-        final List<String> restartReasons = new CopyOnWriteArrayList<>();
-        private final List<String> discoveries = new CopyOnWriteArrayList<>();
-
-        @Override
-        public List<Request> listRequests() {
-            return List.of();
-        }
-
-        @Override
-        public List<String> listDiscoveries(int startIndex) {
-            return discoveries.stream().skip(startIndex).toList();
-        }
-
-        @Override
-        public void addDiscovery(String text) {
-            discoveries.add(text);
-        }
-
-        @Override
-        public void addFailure(String text, Experiment experiment) {
-            addDiscovery(text);
-        }
-
-        @Override
-        public void restartSearch(String text, String reason) {
-            addDiscovery(text);
-            restartReasons.add(reason);
-        }
-
-        @Override
-        public void requireOneMachine() {}
-    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -230,6 +194,16 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
+    @ExpectedFailure
+    void theNameOfACallDoesNotConfirmAGuessOfItsCredential() throws Exception {
+        services.addService("entry", "", call -> services.forwardCall(call, "a/x?cvv=123"));
+        services.addService("a", "", call -> 200);
+
+        assertThat(listErrorFaults(runExperiment(createFactory())))
+                .noneMatch(fault -> fault.contains(NameDigests.computeDigest("123")));
+    }
+
+    @Test
     void aFaultWithTheCommonNameOfRacingCallsFiresAndLeavesAGap() throws Exception {
         addSwappingCalls("a/x", "bytes=INDEX", "");
 
@@ -242,7 +216,7 @@ class CallNamesIT extends HttpTargetTestBase {
     @Test
     void aFaultWithTheCommonNameOfRacingCallsFiresAndRestartsTheSearch() throws Exception {
         addSwappingCalls("a/x", "bytes=INDEX", "");
-        CampaignLog log = new CampaignLog();
+        FakeCampaignLog log = new FakeCampaignLog();
 
         Evidence evidence = runExperiment(createFactory(log), "error:a.post.x@2");
 
@@ -253,7 +227,7 @@ class CallNamesIT extends HttpTargetTestBase {
     @Test
     void aWorkerThatSawNoRaceGivesTheNamesOfOneThatDid() throws Exception {
         addSwappingCalls("a/x", "bytes=INDEX", "");
-        CampaignLog log = new CampaignLog();
+        FakeCampaignLog log = new FakeCampaignLog();
         List<String> faults = listErrorFaults(runExperiment(createFactory(log)));
         swapsCalls.set(false);
 
@@ -359,7 +333,7 @@ class CallNamesIT extends HttpTargetTestBase {
         return services.createFactory("path: /", "repeats: 1");
     }
 
-    private TargetFactory createFactory(CampaignLog log) {
+    private TargetFactory createFactory(FakeCampaignLog log) {
         TargetFactory factory = createFactory();
         factory.joinCampaign(log);
         return factory;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.model.Evidence;
@@ -25,6 +26,12 @@ class RareCallsIT extends HttpTargetTestBase {
         CommandResult result = resumeCampaign(List.of("a/items?page=1", "a/items?page=2"), List.of("a/items?page=1"));
 
         assertThat(result.assertExitCode(ExitCode.INCOMPLETE).out()).contains("coverage gap", "a.post.items.page=2");
+    }
+
+    @Test
+    @ExpectedFailure
+    void theFaultOfACallDoesNotPassAtTheCallThatAnotherProcessMakesInstead() throws IOException {
+        resumeCampaign(List.of("a/items?page=2"), List.of("a/items?page=1")).assertExitCode(ExitCode.INCOMPLETE);
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
 import org.ldfi.targets.TargetFactory;
@@ -26,6 +27,14 @@ class SampledCallsIT extends HttpTargetTestBase {
         addServices(index -> index == 2 || index % 60 >= 50);
 
         assertPass(services.createFactory("path: /", "repeats: 1\n"), SAMPLED_FAULT, "error:rows.post.row@1");
+    }
+
+    @Test
+    @ExpectedFailure
+    void aFaultPassesIfHundredsOfConsecutiveRunsLackItsCall() throws Exception {
+        addServices(index -> index == 2 || index > 400);
+
+        assertPass(services.createFactory("path: /", "repeats: 1\n"), SAMPLED_FAULT);
     }
 
     private static void assertPass(TargetFactory factory, String... faults) throws Exception {

@@ -1,0 +1,42 @@
+package org.ldfi.targets.http;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.ldfi.model.CampaignContext;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Request;
+
+/** The log of a campaign on a cluster, in memory. */
+final class FakeCampaignLog implements CampaignContext {
+    final List<String> restartReasons = new CopyOnWriteArrayList<>();
+    private final List<String> discoveries = new CopyOnWriteArrayList<>();
+
+    @Override
+    public List<Request> listRequests() {
+        return List.of();
+    }
+
+    @Override
+    public List<String> listDiscoveries(int startIndex) {
+        return discoveries.stream().skip(startIndex).toList();
+    }
+
+    @Override
+    public void addDiscovery(String text) {
+        discoveries.add(text);
+    }
+
+    @Override
+    public void addFailure(String text, Experiment experiment) {
+        addDiscovery(text);
+    }
+
+    @Override
+    public void restartSearch(String text, String reason) {
+        addDiscovery(text);
+        restartReasons.add(reason);
+    }
+
+    @Override
+    public void requireOneMachine() {}
+}
