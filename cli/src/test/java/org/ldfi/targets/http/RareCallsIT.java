@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
@@ -44,13 +45,23 @@ class RareCallsIT extends HttpTargetTestBase {
 
     @Test
     void aRareCallThatEqualsAnEarlierOneBecomesAnInjectionPoint() throws Exception {
+        assertRepeatedCallIsOffered(requestNumber -> requestNumber % 6 == 0);
+    }
+
+    /** One experiment sends under 100 requests between two restarts. */
+    @Test
+    void aRepeatedCallThatAnExperimentSeesAtMostTwiceBecomesAnInjectionPoint() throws Exception {
+        assertRepeatedCallIsOffered(requestNumber -> requestNumber == 6 || requestNumber == 7 || requestNumber > 100);
+    }
+
+    private void assertRepeatedCallIsOffered(IntPredicate repeatsCall) throws Exception {
         AtomicInteger requestCount = new AtomicInteger();
         services.addService("entry", "", call -> {
             if (Files.deleteIfExists(directory.resolve("started"))) {
                 requestCount.set(0);
             }
             services.forwardCall(call, "a/x");
-            if (requestCount.incrementAndGet() % 6 == 0) {
+            if (repeatsCall.test(requestCount.incrementAndGet())) {
                 services.forwardCall(call, "a/x");
             }
             return 200;

@@ -152,6 +152,7 @@ final class ExperimentJudge {
                     experiment, knowledge, baseline, decision.sample().run(), List.of(), RunNotes.NONE);
         }
         decision = confirmDecision(trial, baseline, runs);
+        knowledge.repeatedCalls.verifyCalls(trial, baseline);
         List<CallSite> refusedCalls = decision.isPass() ? List.of() : findRefusedCalls(trial);
         observations.forEach(bed.names::publishNames);
         trial.checkCurrent();

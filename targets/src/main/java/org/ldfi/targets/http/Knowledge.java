@@ -20,6 +20,7 @@ final class Knowledge {
 
     final ReplicaRouting routing = new ReplicaRouting();
     final SampledCalls sampledCalls = new SampledCalls();
+    final RepeatedCallCheck repeatedCalls = new RepeatedCallCheck();
     final CallAliases aliases = new CallAliases();
 
     private final Map<Experiment, BaselineSlot> baselineSlots = new ConcurrentHashMap<>();

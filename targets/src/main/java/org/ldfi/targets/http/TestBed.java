@@ -241,7 +241,9 @@ final class TestBed implements AutoCloseable {
         if (run.failure() == null && run.slowPath() == null && !baseline.containsShape(run)) {
             Map<String, Call> newCalls = run.collectDistinctCalls();
             newCalls.keySet().removeAll(baseline.callKeys());
-            newCalls.values().removeIf(call -> !names.confirmRareCall(call, run));
+            if (newCalls.values().removeIf(call -> !names.confirmRareCall(call, run))) {
+                trial.knowledge().repeatedCalls.addUnconfirmedCall(trial);
+            }
             for (Call call : newCalls.values()) {
                 extendBaselines(trial, call.callName());
                 discoveries.publishDiscovery(new Discovery.OccasionalInstance(call.instance()));
