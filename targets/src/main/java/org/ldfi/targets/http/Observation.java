@@ -74,8 +74,12 @@ record Observation(
 
         /** Returns this failure of a response together with {@code checkFailure}, if that is a violation. */
         Failure withCheck(@Nullable Failure checkFailure) {
-            return checkFailure == null || checkFailure.result() == null
-                    ? this
+            if (checkFailure == null || checkFailure.result() == null) {
+                return this;
+            }
+            // A run that cannot be judged stays so, since its work may not have ended.
+            return result == null
+                    ? new Failure(null, reason + "; the check then failed: " + checkFailure.reason(), remedy)
                     : new Failure(checkFailure.result(), checkFailure.reason() + " (" + reason + ")", remedy, this);
         }
 

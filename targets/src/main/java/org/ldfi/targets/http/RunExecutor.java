@@ -173,8 +173,10 @@ final class RunExecutor {
                         "pass each request's own trace context on");
             }
             runCheck = new Check(copy, experiment, run.getId(), transcript.getLastResponse(), isFirstRequest);
-            if (failure == null || failure.equals(transcript.failure())) {
-                // Accepting a failed response must not also accept the state that it leaves.
+            if (failure == null
+                    || failure.equals(transcript.failure())
+                    || (faults.size() > 0 && failure.isUntraced() && !failure.isExit())) {
+                // Accepting a failed response or a lost trace context must not also accept the state that it leaves.
                 checkFailure = crashRecovery.runCheck(checks, runCheck);
             }
             List<Instance> lateSenders = endFaults(copy, run, new RecoveryKey(experiment, checkFailure != null));
