@@ -7,3 +7,4 @@
   Its exit in that time is no failure. A delivery to a connection of unknown owner is a coverage gap.
 - **Test:** `CrashedInstanceIT`, `CrashedCallerTest`.
 - **Cost and limits:** A run with a crash looks up every database connection in `/proc`. The first instance of an entry service stays connected under `crash`, since it must serve the client's steps.
+  So does one that fails after it has resumed and cannot restart alone, which the first version made flaky; its messages are coverage gaps.

@@ -26,7 +26,13 @@ class CommandCampaignIT {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"ping, ping@1", "polled, get.polled@1", "pipeline, incr@1", "race, incr.-header-value"})
+    @CsvSource({
+        "ping, ping@1",
+        "polled, get.polled@1",
+        "pipeline, incr@1",
+        "sequence, incr@2",
+        "race, incr.-header-value"
+    })
     void defectIsFoundAndReplays(String variant, String expectedName) throws IOException {
         runCampaign(variant).assertExitCode(ExitCode.FINDINGS);
 
@@ -54,10 +60,10 @@ class CommandCampaignIT {
                 late_window_ms: 1000
                 copies: 1
                 services:
-                  front: {start: 'exec python3 -S %s %s'}
+                  front: {start: 'exec python3 -S %s %s %s/requests'}
                   cache: {start: 'exec redis-server --bind 127.0.0.1 --port $PORT --save "" --dir $LDFI_SCRATCH_DIRECTORY', protocol: tcp}
                 request: {service: front, path: /page}
-                """.formatted(PROGRAM, variant));
+                """.formatted(PROGRAM, variant, directory));
         return runLdfi(
                 "run",
                 "--services",

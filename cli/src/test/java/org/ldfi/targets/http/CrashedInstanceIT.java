@@ -61,8 +61,24 @@ class CrashedInstanceIT {
         runCampaign("idle", "crash:cache.0", "CACHE_0_UPSTREAM_ADDRESS").assertExitCode(ExitCode.FINDINGS);
     }
 
+    @Test
+    void instanceThatNeitherReconnectsNorCanRestartAloneKeepsItsIdleSession() throws IOException {
+        Path file = writeServices("single-session", "CACHE_0_UPSTREAM_ADDRESS");
+        Files.writeString(
+                file,
+                Files.readString(file).replaceAll("worker: .*", "worker: {replicas: 1}")
+                        + "start: 'PORT=$(echo $WORKER_0_UPSTREAM_ADDRESS | cut -d: -f2) exec python3 -S " + PROGRAM
+                        + " worker single-session'\n");
+
+        runCampaign(file, "crash:worker.0").assertExitCode(ExitCode.OK);
+    }
+
     private CommandResult runCampaign(String variant, String fault, String checkAddressVariable) throws IOException {
-        Path file = Files.writeString(
+        return runCampaign(writeServices(variant, checkAddressVariable), fault);
+    }
+
+    private Path writeServices(String variant, String checkAddressVariable) throws IOException {
+        return Files.writeString(
                 Files.createDirectories(directory.resolve("system")).resolve("services.yaml"),
                 """
                 version: 1
@@ -76,6 +92,9 @@ class CrashedInstanceIT {
                 request: {service: front, path: '/orders?id=${run_id}'}
                 expect: {command: 'CACHE_0_ADDRESS=$%3$s python3 -S %1$s check %2$s'}
                 """.formatted(PROGRAM, variant, checkAddressVariable));
+    }
+
+    private CommandResult runCampaign(Path file, String fault) {
         return runLdfi(
                 "run",
                 "--services",

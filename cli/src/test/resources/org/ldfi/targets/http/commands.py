@@ -1,4 +1,4 @@
-"""An HTTP service that sends commands to Redis. Its argument names the variant."""
+"""An HTTP service that sends commands to Redis. Its arguments are the variant and a file that counts requests."""
 import contextlib
 import os
 import random
@@ -49,6 +49,13 @@ def send_polls() -> None:
             send_command("SET", "leader", "".join(random.choices(string.ascii_lowercase, k=8)))
 
 
+def draw_key_order() -> list[int]:
+    """The order changes with each request, and continues after a restart, so a restart does not reproduce it."""
+    with open(sys.argv[2], "ab") as request_log:
+        request_log.write(b".")
+        return random.Random(request_log.tell()).sample([1, 2], 2)
+
+
 def serve_page() -> bool:
     """Returns whether the request has succeeded. The variants `token` and `cursor` tolerate every failure."""
     if VARIANT == "ping":
@@ -57,9 +64,10 @@ def serve_page() -> bool:
         return send_command("GET", "flags")
     if VARIANT == "pipeline":
         return count_pipeline_replies() != 1
-    if VARIANT == "race":
-        keys = sorted([1, 2], reverse=len(served_paths) % 2 == 1)
-        return {key: send_command("INCR", f"order:{uuid.UUID(int=len(served_paths))}:{key}") for key in keys}[2]
+    if VARIANT in ("race", "sequence"):
+        keys = draw_key_order()
+        results = {key: send_command("INCR", f"order:{uuid.UUID(int=len(served_paths))}:{key}") for key in keys}
+        return results[2 if VARIANT == "race" else keys[1]]
     send_command("GET", "banner")
     return True
 

@@ -19,8 +19,10 @@ import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 final class CrashRecovery {
     private final Set<RecoveryKey> restartKeys = new HashSet<>();
 
-    /** The recoveries whose processes have resumed, and could have been restarted. */
-    private final Map<SystemCopy, Map<RecoveryKey, Long>> resumeNanosByCopy = new HashMap<>();
+    private final Map<SystemCopy, Map<RecoveryKey, Resume>> resumesByCopy = new HashMap<>();
+
+    /** The {@code instances} that kept their processes in a recovery, and the value of {@link System#nanoTime} at that time. */
+    private record Resume(List<Instance> instances, long nanos) {}
 
     /** A restart may erase the violation that a failed check has seen, so such a run needs its own reason for one. */
     record RecoveryKey(Experiment experiment, boolean hasFailedCheck) {}
@@ -46,8 +48,8 @@ final class CrashRecovery {
         List<Instance> resumed = instances.stream()
                 .filter(instance -> !restarted.contains(instance))
                 .toList();
-        if (resumed.stream().anyMatch(copy.getProcesses()::isRunning)) {
-            recordResume(copy, key);
+        if (!resumed.isEmpty()) {
+            recordResume(copy, key, resumed);
         }
         if (restarted.isEmpty()) {
             copy.getRegistry().getIsolation().endIsolation();
@@ -58,17 +60,22 @@ final class CrashRecovery {
     }
 
     /**
-     * Makes restarts of all recoveries in which a process of {@code copy} has resumed since its start.
+     * Makes restarts of all recoveries in which a process of {@code copy} has resumed since its start. An instance that cannot
+     * restart alone keeps its connections from now on.
      *
      * @throws DisturbedRunException if there are any
      */
     synchronized void requireRestarts(SystemCopy copy) throws DisturbedRunException {
-        Map<RecoveryKey, Long> resumeNanosByKey = resumeNanosByCopy.remove(copy);
-        if (resumeNanosByKey != null) {
+        Map<RecoveryKey, Resume> resumesByKey = resumesByCopy.remove(copy);
+        if (resumesByKey != null) {
             long startNanos = System.nanoTime() - copy.getAge().toNanos();
-            resumeNanosByKey.values().removeIf(nanos -> nanos - startNanos < 0);
-            restartKeys.addAll(resumeNanosByKey.keySet());
-            if (!resumeNanosByKey.isEmpty()) {
+            resumesByKey.values().removeIf(resume -> resume.nanos() - startNanos < 0);
+            resumesByKey.values().stream()
+                    .flatMap(resume -> resume.instances().stream())
+                    .filter(instance -> !copy.getProcesses().isRunning(instance) && !hasExited(copy, instance))
+                    .forEach(instance -> copy.getRegistry().keepConnections(instance.name()));
+            restartKeys.addAll(resumesByKey.keySet());
+            if (!resumesByKey.isEmpty()) {
                 copy.markUnhealthy();
                 throw new DisturbedRunException();
             }
@@ -120,8 +127,10 @@ final class CrashRecovery {
         return restartKeys.contains(key);
     }
 
-    private synchronized void recordResume(SystemCopy copy, RecoveryKey key) {
-        resumeNanosByCopy.computeIfAbsent(copy, unused -> new HashMap<>()).put(key, System.nanoTime());
+    private synchronized void recordResume(SystemCopy copy, RecoveryKey key, List<Instance> instances) {
+        resumesByCopy
+                .computeIfAbsent(copy, unused -> new HashMap<>())
+                .put(key, new Resume(instances, System.nanoTime()));
     }
 
     private static boolean hasExited(SystemCopy copy, Instance instance) {

@@ -91,12 +91,9 @@ final class RequestFields {
                 .min(preference);
     }
 
-    /** Returns whether its protocol defines the field {@code key} as a part of what a call asks for. */
+    /** Returns whether HTTP defines the field {@code key} as a part of what a call asks for. */
     static boolean selectsData(String key) {
-        return !key.startsWith("header-")
-                || COMMAND_ARGUMENT.matcher(key).matches()
-                || key.equals("header-range")
-                || key.equals("header-content-range");
+        return !key.startsWith("header-") || key.equals("header-range") || key.equals("header-content-range");
     }
 
     static boolean isReordered(List<String> values, List<String> otherValues) {

@@ -27,6 +27,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     /** Null for an HTTP exchange, whose relay passes a close of the caller on. */
     private @Nullable Channel upstream;
 
+    /** The caller, if it stays connected during its crashes. */
+    private @Nullable String connectedCaller;
+
     private @Nullable String crashedCaller;
     private boolean isReadingCaller;
     private boolean hasFilledBuffer;
@@ -100,6 +103,14 @@ abstract class ConnectionFaults implements Tunnel.Filter {
             if (crashedCaller == null
                     && otherInstances.add(candidate)
                     && instance.registry.isAnyCaller(List.of(candidate), caller, unknownInstances::add)) {
+                if (instance.route
+                        .naming()
+                        .getTraffic()
+                        .instancesWithoutRecovery
+                        .contains(candidate)) {
+                    connectedCaller = candidate;
+                    return;
+                }
                 crashedCaller = candidate;
                 isEnding = true;
                 isolation.addDisconnectedCaller(candidate, caller);
@@ -192,6 +203,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
                 ? run.listCrashedInstances()
                 : instance.registry.getIsolation().listCrashedInstances();
         crashedInstances.stream().filter(unknownInstances::contains).forEach(naming.getTraffic()::recordUnknownSender);
+        if (connectedCaller != null && crashedInstances.contains(connectedCaller)) {
+            naming.getTraffic().recordUnenforcedCrash(connectedCaller);
+        }
         Message command = Message.ofCommand(content);
         return run.recordCommand(instance.route.instance(), naming.formatCommandName(callName, command), command);
     }

@@ -143,9 +143,8 @@ final class InstanceProxy {
                     cutCallers.add(connection);
                     run.addConnectionCloser(() -> Channels.closeAbruptly(connection));
                 }
-                setCrashed(true);
                 registry.getIsolation().addCrashedInstance(route.instance());
-                registry.getInstances().forEach(InstanceProxy::disconnectCrashedCallers);
+                setCrashed(true);
                 return;
             }
         }
@@ -197,6 +196,8 @@ final class InstanceProxy {
             }
         }
         cutCallers.clear();
+        // A slow lookup must not delay the closes beyond a caller's timeout.
+        registry.getInstances().forEach(InstanceProxy::disconnectCrashedCallers);
         eventLoop.schedule(() -> noticed.complete(null), delayMs, TimeUnit.MILLISECONDS);
         return noticed;
     }

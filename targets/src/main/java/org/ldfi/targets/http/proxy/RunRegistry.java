@@ -139,6 +139,12 @@ public final class RunRegistry {
         instances.forEach(instance -> instance.standingConnections.awaitReconnection());
     }
 
+    /** Makes later crashes of {@code instance} leave the connections open that it has opened, in all copies. */
+    public void keepConnections(String instance) {
+        instances.forEach(proxy ->
+                proxy.route.naming().getTraffic().instancesWithoutRecovery.add(instance));
+    }
+
     public CrashIsolation getIsolation() {
         return isolation;
     }

@@ -38,6 +38,9 @@ public final class TrafficProfile {
 
     private final Consumer<String> changeListener;
 
+    /** The instances that neither reconnect nor can be restarted. A crash leaves their connections open, and messages on them are gaps. */
+    final Set<String> instancesWithoutRecovery = ConcurrentHashMap.newKeySet();
+
     final RandomIds randomIds = new RandomIds();
     final BackgroundBodies bodies = new BackgroundBodies(randomIds);
 
@@ -144,6 +147,12 @@ public final class TrafficProfile {
                 + ", ldfi could not tell its messages from those of other instances, so it could not enforce the crash."
                 + " Run each instance as a process of its own, on Linux and outside containers, or leave its crashes"
                 + " out with --exclude or --fault-kinds");
+    }
+
+    /** Records that one of {@link #instancesWithoutRecovery} has sent or received a message during its crash. */
+    void recordUnenforcedCrash(String crashedInstance) {
+        gaps.add("the crashed " + crashedInstance + " kept using its connections, since ldfi cannot restart it alone."
+                + " Give that service a 'start' command of its own that stays in the foreground");
     }
 
     /** Marks what repeats among the {@code commands} of a system without requests, and returns the names with a new mark. */

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -74,6 +76,24 @@ class CrashedCallerTest {
         crashInstance(fixture);
 
         assertThat(lookupThreads).first().isSameAs(Thread.currentThread());
+    }
+
+    /** A caller that timed out during a slow lookup would take another path than after a crash. */
+    @Test
+    void callersSeeACrashBeforeItsSessionsAreLookedUp() throws Exception {
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        passText(database.connectCaller(), database.acceptCaller(), CommandNamesTest.formatResp("GET", "k"));
+        Thread testThread = Thread.currentThread();
+        CompletableFuture<Boolean> lookupResult = new CompletableFuture<>();
+        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> !Thread.currentThread()
+                        .equals(testThread)
+                && lookupResult.completeOnTimeout(false, 20, TimeUnit.SECONDS).join());
+
+        crashInstance(fixture);
+
+        assertThat(lookupResult.complete(false))
+                .as("the lookup was pending at the close")
+                .isTrue();
     }
 
     @Test
