@@ -54,6 +54,11 @@ class SharedDiscoveriesIT extends CampaignTestBase {
                 "untraced_fallback --fixed",
                 0,
                 "stateless: true\nrepeats: 10\nexpect: {command: '" + check.formatted(directory) + "'}");
+
+        assertFlakyAfterRestart(text);
+    }
+
+    private void assertFlakyAfterRestart(String text) throws IOException {
         long campaignId;
         try (InProcessCluster cluster = startCluster(text, "a")) {
             campaignId = submitCampaign(cluster, "a");
@@ -66,6 +71,18 @@ class SharedDiscoveriesIT extends CampaignTestBase {
             assertThat(awaitEnd(cluster, campaignId).getSummary().getStopReason())
                     .isEqualTo(StopReason.STOP_REASON_FLAKY);
         }
+    }
+
+    /** The check of one run fails, and the worker stops while it repeats that check. */
+    @Test
+    void oneFailedCheckThatAStoppedWorkerWasRepeatingPreventsAPass() throws IOException {
+        String check = "test -z \"$LDFI_FAULTS\" -o -e %s/resumed && exit 0; mkdir %1$s/failed && exit 1;"
+                + " touch %1$s/blocked; until test -e %1$s/resumed; do sleep 0.1; done";
+
+        assertFlakyAfterRestart(formatFile(
+                "untraced_fallback --fixed",
+                2000,
+                "repeats: 1\nexpect: {command: '" + check.formatted(directory) + "'}"));
     }
 
     @Test
@@ -86,8 +103,8 @@ class SharedDiscoveriesIT extends CampaignTestBase {
     void aPollThatAnotherWorkerHasDiscoveredIsNoCoverageGap() throws IOException {
         String poll =
                 "(sleep 2.5; while sleep 0.1; do curl -s --noproxy \"*\" -d constant $BACKUP_URL/config; done) & ";
-        String front = formatVerdictService("front", "retry_budget");
-        String text = formatFile("retry_budget", 3000, "repeats: 1\nreset: 'true'")
+        String front = formatVerdictService("front", "untraced_fallback --fixed");
+        String text = formatFile("untraced_fallback --fixed", 3000, "repeats: 1\nreset: 'true'")
                 .replace(front, front.replace("start: '", "start: '" + poll));
         long campaignId;
         try (InProcessCluster cluster = startCluster(text, "a")) {
@@ -100,6 +117,8 @@ class SharedDiscoveriesIT extends CampaignTestBase {
                             > 0);
         }
         try (InProcessCluster cluster = startCluster(text, "a")) {
+            assertThat(cluster.getClient().getStatus(campaignId).getSummary().getStopReason())
+                    .isEqualTo(StopReason.STOP_REASON_NONE);
             CampaignStatus status = awaitEnd(cluster, campaignId);
 
             assertThat(status.getSummary().getVerdict())
@@ -123,34 +142,43 @@ class SharedDiscoveriesIT extends CampaignTestBase {
 
     @Test
     void machinesTakeTurnsOnServicesThatMayShareState() throws IOException {
-        String reset =
-                "reset: 'mkdir %s || touch %1$s.overlaps; sleep 0.3; rm -rf %1$s'".formatted(directory.resolve("runs"));
-        try (InProcessCluster cluster = startCluster(formatFile("retry_budget", 0, "repeats: 1\n" + reset), "a", "b")) {
+        String reset = "reset: 'touch used.log; mkdir %s || touch %1$s.overlaps; sleep 0.3; rm -rf %1$s'"
+                .formatted(directory.resolve("runs"));
+        try (InProcessCluster cluster =
+                startCluster(formatFile("untraced_fallback --fixed", 0, "repeats: 1\n" + reset), "a", "b")) {
             CampaignStatus status = awaitEnd(cluster, submitCampaign(cluster, "a"));
 
             assertThat(status.getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
             assertThat(directory.resolve("runs.overlaps")).doesNotExist();
+            assertThat(directory.resolve("machine-a/used.log")).exists();
+            assertThat(directory.resolve("machine-b/used.log")).exists();
         }
     }
 
-    /** Each start of the store adds a file with its process id. Before prepare or a run, no store of another worker may be alive. */
+    /** Each start of the store locks a file, since its process id may be reused. Before prepare or a run, no store of another worker may be alive. */
     @Test
     void noServiceOfAnotherWorkerRunsDuringATurn() throws IOException {
         Path pidDirectory = Files.createDirectory(directory.resolve("pids"));
         String check =
-                "'test $(for pid in $(ls %s); do kill -0 $pid 2>/dev/null && echo; done | wc -l) -le %d || touch %1$s.overlaps'\n";
+                "'test $(for pid in $(ls %s); do flock -sn %1$s/$pid true || echo; done | wc -l) -le %d || touch %1$s.overlaps'\n";
         String store = formatService("store", "leaf", 1);
         String text = formatFile(
-                        "retry_budget",
+                        "untraced_fallback --fixed",
                         0,
-                        "repeats: 1\nprepare: " + check.formatted(pidDirectory, 0) + "reset: "
-                                + check.formatted(pidDirectory, 1))
-                .replace(store, store.replace("start: '", "start: 'touch " + pidDirectory + "/$$; "));
+                        "repeats: 1\nprepare: "
+                                + check.formatted(pidDirectory, 0)
+                                        .replace("'test", "'echo $STORE_URL >> copies.log; test")
+                                + "reset: " + check.formatted(pidDirectory, 1))
+                .replace(store, store.replace("start: '", "start: 'exec 9> " + pidDirectory + "/$$; flock 9; "));
         try (InProcessCluster cluster = startCluster(text, "a", "a")) {
             CampaignStatus status = awaitEnd(cluster, submitCampaign(cluster, "a"));
 
             assertThat(status.getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
             assertThat(pidDirectory).isDirectoryContaining("regex:.*/[0-9]+");
+            assertThat(Files.readAllLines(directory.resolve("machine-a/copies.log")).stream()
+                            .distinct())
+                    .hasSizeGreaterThan(1);
+            assertThat(status.getNoticesList()).noneMatch(notice -> notice.contains("was left out"));
             assertThat(directory.resolve("pids.overlaps")).doesNotExist();
         }
     }

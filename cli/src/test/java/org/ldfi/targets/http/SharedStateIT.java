@@ -19,7 +19,7 @@ import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
 
-/** Two campaigns use services that share state. The check fails if the store of the other campaign is running. */
+/** Services that share state outside their copy. */
 @Execution(ExecutionMode.CONCURRENT)
 class SharedStateIT extends CampaignTestBase {
     @Test
@@ -34,13 +34,31 @@ class SharedStateIT extends CampaignTestBase {
         assertSeparateTurns("other-system");
     }
 
+    /** The entry service needs a cached item under the fault, and keeps it in a file that it opens only briefly. */
+    @Test
+    @ExpectedFailure
+    void aFileOutsideTheScratchDirectoryHidesNoDefect() throws Exception {
+        String front = formatVerdictService("front", "log_file_cache")
+                .replace("exec ", "LDFI_SCRATCH_DIRECTORY=" + directory + " exec ");
+        String text = Files.readString(writeServices(front + formatService("store", "leaf", 1) + "repeats: 1"));
+        try (TargetFactory factory =
+                createFactory(text.replace("late_window_ms: 2000", "late_window_ms: 0"), "system")) {
+            FaultSet faults = FaultSet.parse(List.of("error:store.get.item@1"));
+
+            assertThat(factory.openTarget()
+                            .run(new Experiment(1, Request.EMPTY, faults))
+                            .passed())
+                    .isNotEqualTo(true);
+        }
+    }
+
     private void assertSeparateTurns(String secondDirectoryName) throws Exception {
         Path pidDirectory = Files.createDirectory(directory.resolve("pids"));
         String text = Files.readString(writeServices(formatVerdictService("front", "untraced_fallback --fixed")
                         + formatService("store", "leaf", 1)
-                                .replace("start: '", "start: 'cd " + pidDirectory + "; touch $$; ")
+                                .replace("start: '", "start: 'cd " + pidDirectory + "; exec 9> $$; flock 9; ")
                         + "reset: 'true'\nexpect: {command: 'cd " + pidDirectory
-                        + "; test $(for pid in $(ls); do kill -0 $pid && echo; done | wc -l) = 1'}"))
+                        + "; test $(for pid in $(ls); do flock -sn $pid true || echo; done | wc -l) = 1'}"))
                 .replace("late_window_ms: 2000", "late_window_ms: 0");
         try (TargetFactory first = createFactory(text, "system");
                 TargetFactory second = createFactory(text, secondDirectoryName)) {

@@ -147,6 +147,7 @@ final class CheckRunner {
         for (long intervalNanos = Trial.POLL_INTERVAL.toNanos();
                 endNanos - clock.getNanos() > 0;
                 intervalNanos += intervalNanos / 2) {
+            publishFailedCheck(trial, check, clock.getNanos() - startNanos);
             trial.awaitTime(Duration.ofNanos(Math.min(intervalNanos, endNanos - clock.getNanos())));
             if (runCheck(check) == null) {
                 if (!keepsPassing(check)) {
@@ -170,16 +171,31 @@ final class CheckRunner {
         }
         bed.settleTimes.pollLateCalls(check.copy().getRegistry());
         Experiment faultFree = trial.deriveExperiment(FaultSet.EMPTY);
-        Long usualDelayNanos = repairNanosByRequest.get(faultFree);
         if (faultFree.equals(trial.experiment())) {
             repairNanosByRequest.merge(faultFree, delayNanos, Math::max);
-        } else if (!bed.settleTimes.needsHold(trial.experiment())
-                && (usualDelayNanos == null || delayNanos > 2 * usualDelayNanos + REPAIR_MARGIN.toNanos())) {
+        } else if (!bed.settleTimes.needsHold(trial.experiment()) && !isUsualDelay(trial, delayNanos)) {
             bed.notices.add(
                     RunNotes.GAP_PREFIX + "expect.command failed after a run of ["
                             + trial.experiment().faults() + "], and passed later without any call. If it"
                             + " awaits work in the background, raise settle_ms above the time of that work; if it saw a violation that has vanished, make it read state that lasts");
         }
+    }
+
+    /** Keeps a stop of this process from losing a failure that neither a resend nor the usual delay can still explain. */
+    private void publishFailedCheck(Trial trial, Check check, long delayNanos) {
+        FaultSet faults = check.experiment().faults();
+        if (faults.size() > 0
+                && !check.copy().getRegistry().hasLastingFault(faults)
+                && !isUsualDelay(trial, delayNanos)) {
+            trial.bed()
+                    .discoveries
+                    .publishDiscovery(new Discovery.FailedCheck(Discovery.ExperimentKey.of(check.experiment())));
+        }
+    }
+
+    private boolean isUsualDelay(Trial trial, long delayNanos) {
+        Long usualDelayNanos = repairNanosByRequest.get(trial.deriveExperiment(FaultSet.EMPTY));
+        return usualDelayNanos != null && delayNanos <= 2 * usualDelayNanos + REPAIR_MARGIN.toNanos();
     }
 
     private boolean keepsPassing(Check check) throws IOException, InterruptedException {

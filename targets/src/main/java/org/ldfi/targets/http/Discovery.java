@@ -37,6 +37,9 @@ sealed interface Discovery {
             boolean isFinal,
             @Nullable String explanation) implements Discovery {}
 
+    /** The check of a run has failed, and is being repeated. A {@link FailedRun}, late work or a coverage gap follows, unless its process stops. */
+    record FailedCheck(ExperimentKey experiment) implements Discovery {}
+
     /** The failures of {@code experiment} so far had another cause than its faults. */
     record ExplainedFailures(UUID id, ExperimentKey experiment, String explanation, boolean needsRefutation)
             implements Discovery {}

@@ -318,7 +318,8 @@ final class ExperimentJudge {
                     trial,
                     baseline,
                     passCount,
-                    bed.failures.countUnexplainedFailures(experiment),
+                    bed.failures.countUnexplainedFailures(experiment)
+                            + (bed.failures.hasUnfinishedCheck(experiment) ? 1 : 0),
                     bed.failures.needsRefutation(experiment));
             PhaseRunner runner = new PhaseRunner(trial, baseline, lease, tally);
             Decision decision = runner.runUntilDecided();

@@ -1,10 +1,12 @@
 package org.ldfi.targets.http;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -24,6 +26,8 @@ final class FailureLog {
 
     private final DiscoveryChannel discoveries;
     private final Map<Experiment, Entry> entriesByExperiment = new LinkedHashMap<>();
+    /** The experiments whose check has failed in another process, which has not logged how that run ended. */
+    private final Set<Experiment> unfinishedChecks = new HashSet<>();
 
     private static final class Entry {
         String reason = "";
@@ -70,8 +74,17 @@ final class FailureLog {
 
     /** Records the failure of a run that was to count, in this process or another. */
     synchronized void addFailedRun(Discovery.FailedRun run) {
+        unfinishedChecks.remove(run.experiment().toExperiment());
         updateEntry(run.experiment().toExperiment(), run.reason(), run.isFinal(), run.explanation()).needsRefutation =
                 true;
+    }
+
+    synchronized void addUnfinishedCheck(Experiment experiment) {
+        unfinishedChecks.add(experiment);
+    }
+
+    synchronized boolean hasUnfinishedCheck(Experiment experiment) {
+        return unfinishedChecks.contains(experiment);
     }
 
     /** Records a failure. {@code explanation} is null unless something other than the fault set may have caused it. */
@@ -111,6 +124,7 @@ final class FailureLog {
 
     /** Records that the runs of {@code experiment} were judged before their work had ended. */
     synchronized void explainByLateWork(Experiment experiment) {
+        unfinishedChecks.remove(experiment);
         Entry entry = entriesByExperiment.get(experiment);
         if (entry != null && entry.dependsOnLateWork) {
             explainFailures(experiment, "it was judged before its late work had ended", false);
@@ -124,6 +138,7 @@ final class FailureLog {
     }
 
     synchronized void explainByInterference() {
+        unfinishedChecks.clear();
         markFailuresVoid(entry -> true, "the copies of the services disturbed each other");
     }
 

@@ -111,6 +111,8 @@ final class TestBed implements AutoCloseable {
     private void adoptDiscovery(Discovery discovery) {
         if (discovery instanceof Discovery.FailedRun run) {
             failures.addFailedRun(run);
+        } else if (discovery instanceof Discovery.FailedCheck check) {
+            failures.addUnfinishedCheck(check.experiment().toExperiment());
         } else if (discovery instanceof Discovery.ExplainedFailures explained) {
             failures.addExplanation(explained);
         } else if (discovery instanceof Discovery.SettleTime time) {
