@@ -8,6 +8,8 @@ import static org.ldfi.targets.http.proxy.Sockets.writeText;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -102,6 +104,41 @@ class ProxyKnownIssuesTest {
         passText(handler, caller, "ok\norder placed\n");
 
         assertThat(fixture.endRun().getCalls()).hasSize(2);
+    }
+
+    /** A finding's id holds the name of its call, without the attempt's number. */
+    @Test
+    @ExpectedFailure
+    void queriesOfDifferentTablesHaveDifferentNames() throws Exception {
+        openConnection(Protocol.TCP);
+        String ready = CommandNamesTest.formatPostgres('Z', "I");
+        passText(caller, handler, CommandNamesTest.POSTGRES_STARTUP);
+        passText(handler, caller, ready);
+        fixture.beginRun();
+
+        for (String table : List.of("orders", "prices")) {
+            passText(caller, handler, CommandNamesTest.formatPostgres('Q', "SELECT * FROM " + table + "\0"));
+            passText(handler, caller, ready);
+        }
+
+        assertThat(fixture.endRun().getCalls()).map(CallRecord::callName).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedFailure
+    void connectionThatOpensDuringACrashIsLookedUpOutsideTheEventLoop() throws Exception {
+        fixture.startInstance("orders.0", Protocol.HTTP);
+        AtomicBoolean usesEventLoop = new AtomicBoolean();
+        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> {
+            usesEventLoop.set(fixture.registry.getInstances().get(0).eventLoop.inEventLoop());
+            return false;
+        });
+        fixture.beginRun("crash:orders.0");
+
+        openConnection(Protocol.TCP);
+        passText(caller, handler, formatResp("GET", "k"));
+
+        assertThat(usesEventLoop).isFalse();
     }
 
     private void openConnection(Protocol protocol) throws IOException {
