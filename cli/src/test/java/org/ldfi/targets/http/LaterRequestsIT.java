@@ -48,14 +48,19 @@ class LaterRequestsIT extends CampaignTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"leaking_pool, VIOLATION", "closing_breaker, PASS", "rate_limit, PASS"})
+    @CsvSource({"leaking_pool, VIOLATION", "closing_breaker, PASS", "closing_breaker --slow, PASS", "rate_limit, PASS"})
     void anErrorThatIsAcceptedUnderFaultsMustNotOutlastRepeatedFaults(String role, Outcome expectedOutcome)
             throws Exception {
         assertOutcome(judgeFaults(role, "expect: {may_fail: true, command: 'true'}", ERROR), expectedOutcome);
     }
 
     @ParameterizedTest
-    @CsvSource({"idle_login, VIOLATION", "idle_login --fixed, PASS", "drifting_login --fixed, PASS"})
+    @CsvSource({
+        "idle_login, VIOLATION",
+        "lazy_login, VIOLATION",
+        "idle_login --fixed, PASS",
+        "drifting_login --fixed, PASS"
+    })
     void aCallThatOnlyFollowsIdleTimeGetsItsFault(String role, Outcome expectedOutcome) throws Exception {
         assertOutcome(judgeFaults(role, ONE_RUN, "error:store.get.login@1"), expectedOutcome);
     }
@@ -89,6 +94,36 @@ class LaterRequestsIT extends CampaignTestBase {
         assertOutcome(
                 judgeFaults("reconnecting " + status, ONE_RUN + "expect: {status: [200]}", "crash:store.0"),
                 expectedOutcome);
+    }
+
+    @Test
+    void aSessionThatExpiresBeforeADelayedRequestIsNoFailure() throws Exception {
+        String reset = "reset: 'touch $LDFI_SCRATCH_DIRECTORY/session'";
+
+        assertOutcome(judgeFaults(6000, "expiring_session", ONE_RUN + reset, "crash:store.0"), Outcome.PASS);
+    }
+
+    @Test
+    void theCheckOfTheNextRequestGetsTheFaultsThatItFollows() throws Exception {
+        String check = "expect: {may_fail: true, command: 'test $LDFI_STATUS = 200 || test -n \"$LDFI_FAULTS\"'}";
+
+        assertOutcome(judgeFaults(0, "reconnecting 503", ONE_RUN + check, "crash:store.0"), Outcome.PASS);
+    }
+
+    @Test
+    void aReconnectionExplainsNoWrongRedirect() throws Exception {
+        String expectation = "expect: {status: [302], body_contains: correct}";
+
+        assertOutcome(judgeFaults(0, "wrong_redirect", ONE_RUN + expectation, "crash:store.0"), Outcome.VIOLATION);
+    }
+
+    @Test
+    @ExpectedFailure
+    void aQueuedOrderThatTheNextRequestSendsIsNoFailure() throws Exception {
+        String check =
+                "expect: {command: 'test $LDFI_STATUS = 200 || test -e $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID.queued'}";
+
+        assertOutcome(judgeFaults(0, "queued_order", ONE_RUN + check, ERROR), Outcome.PASS);
     }
 
     private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {

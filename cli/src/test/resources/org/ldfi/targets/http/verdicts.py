@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from systems import STORE_URLS, Request, call, counter, increment_key, server, state
+from systems import STORE_URLS, Handler, Request, call, counter, increment_key, server, state
 
 SCRATCH_DIRECTORY = Path(os.environ["LDFI_SCRATCH_DIRECTORY"])
 LATE_SECONDS = 2 if "--slow" in sys.argv else 0.7
@@ -217,11 +217,11 @@ def serve_open_transaction(request: Request) -> int:
 
 
 def serve_closing_breaker(request: Request) -> int:
-    """Every third failed call rejects all requests for 1 s."""
+    """Every third failed call rejects all requests for 1 s; with --slow, for 15 s."""
     if time.monotonic() < state.get("close_time", 0):
         return 503
     if not call_store(request) and next(counter) % 3 == 2:
-        state["close_time"] = time.monotonic() + 1
+        state["close_time"] = time.monotonic() + (15 if "--slow" in sys.argv else 1)
     return 200
 
 
@@ -256,6 +256,42 @@ def serve_idle_login(request: Request) -> int:
     with suppress(OSError):
         return call(STORE_URLS[0] + "/login", request.context) if is_expired else 200
     return 200 if "--fixed" in sys.argv else 500
+
+
+def serve_lazy_login(request: Request) -> int:
+    """As idle_login. The first request also makes that call, and handles its failure."""
+    if next(counter) == 0:
+        with suppress(OSError):
+            call(STORE_URLS[0] + "/login", request.context)
+    return serve_idle_login(request)
+
+
+def serve_expiring_session(request: Request) -> int:
+    """The session that the reset command creates is valid for 6 s."""
+    call_store(request)
+    return 200 if time.time() - (SCRATCH_DIRECTORY / "session").stat().st_mtime < 6 else 401
+
+
+def serve_queued_order(request: Request) -> int:
+    """Queues an order whose call has failed. The next request whose call succeeds empties the queue."""
+    if not call_store(request):
+        (SCRATCH_DIRECTORY / f"{request.query}.queued").touch()
+        return 202
+    for path in SCRATCH_DIRECTORY.glob("*.queued"):
+        path.unlink()
+    return 200
+
+
+class RedirectHandler(Handler):
+    """The role wrong_redirect: as reconnecting, with a wrong body in place of another status."""
+
+    def do_GET(self) -> None:
+        body = b"wrong" if state.get("is_broken") else b"correct"
+        state["is_broken"] = not call_store(Request("", {"traceparent": self.headers["traceparent"]}))
+        self.send_response(302)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
 
 
 def serve_drifting_login(request: Request) -> int:
@@ -365,6 +401,8 @@ if "--start-call" in sys.argv:
     threading.Timer(1.5, call_backup, [{}]).start()
 if "health_checked" in sys.argv:
     threading.Thread(target=check_health, daemon=True).start()
+if "wrong_redirect" in sys.argv:
+    server.RequestHandlerClass = RedirectHandler
 if "--heartbeat" in sys.argv:
     threading.Thread(target=send_heartbeats, daemon=True).start()
 server.serve_forever()

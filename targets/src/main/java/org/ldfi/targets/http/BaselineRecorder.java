@@ -56,7 +56,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
             Baseline baseline = slot.baseline;
             if (baseline == null || slot.settleVersion != trial.settleVersion()) {
                 baseline = bed.withLease(
-                        bed.file.isStateless() && !needsIdleRun(bed) ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
+                        bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE,
                         new BaselineRecorder(bed, trial, faultFree)::recordBaseline);
                 slot.baseline = baseline;
                 slot.settleVersion = trial.settleVersion();
@@ -152,7 +152,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 List<Observation> typicalRuns = isStateless ? removeStrayRetries(runs) : runs;
                 Baseline baseline = Baseline.of(typicalRuns);
                 checkFirstRun(baseline);
-                Observation idleRun = needsIdleRun(bed) ? recordIdleRun(lease, runs) : null;
+                Observation idleRun = needsIdleRun(baseline) ? recordIdleRun(lease, runs) : null;
                 if (idleRun != null) {
                     baseline = baseline.withIdleRun(typicalRuns, idleRun);
                     runs.add(idleRun);
@@ -165,14 +165,21 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         }
     }
 
-    /** A rare call may depend on the time since the last request, as the refresh of a token does, and not on the number of requests. */
-    private static boolean needsIdleRun(TestBed bed) {
-        return bed.hasRareCall && !bed.file.timing().lateWindow().isZero();
+    /** A rare call, or one of the first request alone, may depend on the time since the last request, as the refresh of a token does. */
+    private boolean needsIdleRun(Baseline baseline) {
+        Set<String> laterKeys = baseline.getLastRun().collectDistinctCalls().keySet();
+        return (bed.hasRareCall
+                        || !laterKeys.containsAll(
+                                baseline.getFirstRun().collectDistinctCalls().keySet()))
+                && !bed.file.timing().lateWindow().isZero();
     }
 
     /** Sends the request after one window of idle time. Returns that run if it passes with a call that most of {@code runs} lack. */
     private @Nullable Observation recordIdleRun(Lease lease, List<Observation> runs)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (!lease.isExclusive()) {
+            throw new DisturbedRunException();
+        }
         // After the earlier runs, a call that depends on the number of requests could pass for one that follows idle
         // time.
         lease.copy().restartSystem();

@@ -111,10 +111,7 @@ final class CopyDriver {
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         requestCount++;
         latestRun = bed.executeRun(trial, lease, faults, mode);
-        String statuses = latestRun.entry().result();
-        if (mode == RunMode.RECOVERING
-                && baseline.runs().stream()
-                        .noneMatch(run -> run.entry().result().equals(statuses))) {
+        if (mode == RunMode.RECOVERING && !hasBaselineStatuses(latestRun)) {
             degradedRequestNumber = requestCount;
         }
         if (faults.size() == 0) {
@@ -316,10 +313,15 @@ final class CopyDriver {
         return null;
     }
 
-    /** A caller that is reconnecting reports an error. A failure under a status of 2xx is a wrong answer. */
-    private static boolean hasSuccessStatus(Observation run) {
+    /** A caller that is reconnecting reports an error. A failure under a status of 2xx, or one of the baseline, is a wrong answer. */
+    private boolean hasSuccessStatus(Observation run) {
         String statuses = run.entry().result();
-        return statuses.startsWith("2", statuses.lastIndexOf(' ') + 1);
+        return statuses.startsWith("2", statuses.lastIndexOf(' ') + 1) || hasBaselineStatuses(run);
+    }
+
+    private boolean hasBaselineStatuses(Observation run) {
+        return baseline.runs().stream()
+                .anyMatch(other -> other.entry().result().equals(run.entry().result()));
     }
 
     /** Returns whether the faults of the trial, or their end, close connections that callers keep. */

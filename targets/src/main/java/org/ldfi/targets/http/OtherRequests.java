@@ -57,7 +57,12 @@ final class OtherRequests {
             bed.notices.add("each fault set was followed by only " + MAX_REQUEST_COUNT + " of the other requests");
         }
         for (Request request : requests.subList(0, Math.min(requests.size(), MAX_REQUEST_COUNT))) {
-            Trial other = Trial.beginTrial(bed, new Experiment(experiment.seed(), request, FaultSet.EMPTY));
+            Trial other = Trial.beginTrial(
+                    bed,
+                    new Experiment(
+                            experiment.seed(),
+                            request,
+                            mode == RunMode.RECOVERING ? experiment.faults() : FaultSet.EMPTY));
             Observation run = new CopyDriver(other, baseline, lease).findFailingRequest(mode, awaitsReconnection);
             if (run != null) {
                 return new FailedRequest(request, run);

@@ -30,6 +30,9 @@ import org.ldfi.targets.http.RunExecutor.RunMode;
  * newly started system. Its repeats need no restart as long as they are like that run. journal/evidence-for-a-pass.md has the reasons.
  */
 final class PhaseRunner {
+    /** How long a breaker that only the repeats have opened may stay open. It exceeds the 60 s that are resilience4j's default. */
+    private static final Duration MAX_BREAKER_TIME = Duration.ofSeconds(65);
+
     private final TestBed bed;
     private final Trial trial;
     private final FaultSet faults;
@@ -156,6 +159,8 @@ final class PhaseRunner {
                 if (failsCheckWithoutFaults(phase, check)) {
                     continue;
                 }
+                bed.notices.add(
+                        "after some runs, expect.command passed until later requests had been served; it must accept state that has correctly advanced since the response");
                 run = run.withFailure(checkFailure);
             }
             previousRun = run;
@@ -354,13 +359,13 @@ final class PhaseRunner {
             }
             runs.add(run);
         }
-        Observation laterRun = findUnrecoveredRequest();
+        Observation laterRun = awaitClosedBreakers();
         if (laterRun == null) {
             return;
         }
         driver.restartInstances(true);
         Observation control = sendRequests(requestCount);
-        control = control == null ? findUnrecoveredRequest() : control;
+        control = control == null ? awaitClosedBreakers() : control;
         if (control == null) {
             acceptRepeatedFailure(
                     0,
@@ -375,6 +380,17 @@ final class PhaseRunner {
                     Objects.requireNonNull(control.failure()),
                     "only after earlier requests");
         }
+    }
+
+    /** As {@link #findUnrecoveredRequest}, but waits for at least {@link #MAX_BREAKER_TIME}. */
+    private @Nullable Observation awaitClosedBreakers()
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Observation run = findUnrecoveredRequest();
+        if (run == null || !run.isFinalFailure() || !lease.copy().isHealthy()) {
+            return run;
+        }
+        trial.awaitTime(MAX_BREAKER_TIME.minus(bed.file.timing().lateWindow()));
+        return driver.findFailingRequest(RunMode.JUDGED, true);
     }
 
     private void acceptRepeatedFailure(int phase, Observation run) {

@@ -172,7 +172,13 @@ final class RunExecutor {
                         UNTRACED_CALL + staleCall + " (it had that of an earlier request)",
                         "pass each request's own trace context on");
             }
-            runCheck = new Check(copy, experiment, run.getId(), transcript.getLastResponse(), isFirstRequest);
+            // A check may allow a status only under certain faults.
+            runCheck = new Check(
+                    copy,
+                    mode == RunMode.RECOVERING ? trial.experiment() : experiment,
+                    run.getId(),
+                    transcript.getLastResponse(),
+                    isFirstRequest);
             if (failure == null
                     || failure.equals(transcript.failure())
                     || (faults.size() > 0 && failure.isUntraced() && !failure.isExit())) {

@@ -95,6 +95,11 @@ final class WatchGroup {
             }
         }
         Observation run = driver.executeRun(watch.getFaults(), watch.mode());
+        if (run.failure() != null
+                && watch.mode() == RunMode.DELAYED
+                && bed.file.commands().reset() != null) {
+            run = repeatIfResetExpired(watch, driver, run);
+        }
         // If responses after idle time also fail without faults, the delayed request may be repeated as later ones are.
         for (int count = 0;
                 count < RepeatPolicy.MAJORITY_RUN_COUNT
@@ -126,6 +131,26 @@ final class WatchGroup {
             results.set(index, new WatchResult.Deviated());
         }
         return true;
+    }
+
+    /**
+     * What {@code reset} creates may expire before a delayed request. Returns {@code failedRun} if such a request passes without faults,
+     * and otherwise a run that directly follows a delayed one.
+     */
+    private Observation repeatIfResetExpired(Watch watch, CopyDriver driver, Observation failedRun)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        driver.restartInPhase(watch.phase(), true);
+        Failure failure = driver.executeRun(FaultSet.EMPTY, RunMode.DELAYED).failure();
+        if (failure == null) {
+            return failedRun;
+        }
+        bed.failures.addFailure(
+                watch.trial().deriveExperiment(FaultSet.EMPTY),
+                failure,
+                "its request came late_window_ms after the reset command");
+        driver.restartInPhase(watch.phase(), true);
+        Observation run = driver.executeRun(watch.getFaults(), RunMode.DELAYED);
+        return lease.copy().isHealthy() ? driver.executeRun(watch.getFaults(), RunMode.JUDGED) : run;
     }
 
     /** Ends the group, of whose watches the first {@code runCount} have run, and returns false. */
