@@ -206,6 +206,10 @@ final class RunExecutor {
             resendingInstances.stream().map(CrashRecovery::describeGap).forEach(trial.bed().names.traffic::addGap);
         }
         copy.setPassedCheck(Objects.equals(failure, transcript.failure()) ? runCheck : null);
+        return createObservation(transcript, faults, failure);
+    }
+
+    private Observation createObservation(Transcript transcript, FaultSet faults, @Nullable Failure failure) {
         RunRecord record = transcript.record();
         return new Observation(
                 createEntryCall(transcript),
