@@ -36,12 +36,13 @@ class SharedDiscoveriesIT extends CampaignTestBase {
 
     @Test
     void aWorkerSendsTheCampaignsOtherRequestsAfterAFault() throws IOException {
-        // Only plan a makes a call, so each worker may get a fault before it has run plan b.
-        try (InProcessCluster cluster = startCluster(formatFile("poisoned_cache", 0, "repeats: 1"), "a", "a", "a")) {
-            CampaignStatus status = awaitEnd(cluster, submitCampaign(cluster, "a", "b"));
+        // The worker that runs the fault of plan a after the restart has never run plan b.
+        String check =
+                "test -z \"$LDFI_FAULTS\" || { touch %s/blocked; until test -e %1$s/resumed; do sleep 0.1; done; }";
+        String text =
+                formatFile("poisoned_cache", 0, "repeats: 1\nexpect: {command: '" + check.formatted(directory) + "'}");
 
-            assertFindings(status, "error:store.get.item@1");
-        }
+        assertFindings(runWithRestart(text, "a", "b"), "error:store.get.item@1");
     }
 
     /** The check fails five times, which counts even if each run stalls. It then blocks, and passes once the cluster has restarted. */
@@ -59,17 +60,21 @@ class SharedDiscoveriesIT extends CampaignTestBase {
     }
 
     private void assertFlakyAfterRestart(String text) throws IOException {
+        assertThat(runWithRestart(text, "a").getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_FLAKY);
+    }
+
+    /** Restarts the cluster once the check has created the file {@code blocked}, and then creates {@code resumed}. */
+    private CampaignStatus runWithRestart(String text, String... plans) throws IOException {
         long campaignId;
         try (InProcessCluster cluster = startCluster(text, "a")) {
-            campaignId = submitCampaign(cluster, "a");
+            campaignId = submitCampaign(cluster, plans);
             await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve("blocked")));
         } finally {
             Files.createFile(directory.resolve("resumed"));
         }
 
         try (InProcessCluster cluster = startCluster(text, "a")) {
-            assertThat(awaitEnd(cluster, campaignId).getSummary().getStopReason())
-                    .isEqualTo(StopReason.STOP_REASON_FLAKY);
+            return awaitEnd(cluster, campaignId);
         }
     }
 
