@@ -107,8 +107,10 @@ final class ReplayCommand extends Subcommand {
 
     /** A check of real services may print a count that depends on earlier runs. Releases before 0.4.0 stored its credentials. */
     private static boolean differsOnlyInCounts(FindingRecord finding, Judgement judgement) {
-        return judgement.isRealTime()
-                && maskNumbers(Secrets.maskCredentials(finding.reason())).equals(maskNumbers(judgement.reason()));
+        String storedReason = maskNumbers(Secrets.maskCredentials(finding.reason()));
+        String reason = maskNumbers(judgement.reason());
+        // A failed response has come back even if a further failure follows it.
+        return judgement.isRealTime() && (reason.equals(storedReason) || reason.endsWith(" (" + storedReason + ")"));
     }
 
     private static String maskNumbers(String reason) {

@@ -33,9 +33,8 @@ public final class EvidenceChecker {
     private static final Pattern WRONG_STATUS = Pattern.compile("the response has status [123][0-9]{2}");
     private static final Pattern LATER_STEP = Pattern.compile(" in (step (?!1 )[0-9]+) of [0-9]+");
 
-    /** A 0 that is no part of a name, a decimal, a time or a duration. */
-    static final Pattern ZERO_COUNT =
-            Pattern.compile("(?<![\\w.:@#/-])0(?![.:-]?\\w| ?(?:[mun]?s|(?:milli)?seconds)\\b)");
+    /** A 0 before a plural, as in {@code 0 times}. Any other may be an index or a duration, which varies between runs. */
+    static final Pattern ZERO_COUNT = Pattern.compile("(?<![\\w.:@#/-])0(?= (?!\\w*seconds)[a-z]{3,}s\\b)");
 
     private EvidenceChecker() {}
 

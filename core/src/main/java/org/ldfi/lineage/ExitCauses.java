@@ -7,6 +7,7 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.Results;
 
 /** Tells the exits of a target command or a real service apart. They leave no trace, so only the faults show where they happen. */
 public final class ExitCauses {
@@ -18,6 +19,12 @@ public final class ExitCauses {
     /** If {@code cause} is that of a missing answer, returns it with the services and calls of {@code faults} as its endpoint. */
     public static Cause addFaults(Cause cause, FaultSet faults) {
         return cause.equals(NO_ANSWER) ? refineByFaults(cause, faults) : cause;
+    }
+
+    /** Returns whether {@code cause} is that of an exit, whose endpoint names faults. */
+    public static boolean isExit(Cause cause) {
+        return (cause.kind() == NO_ANSWER.kind() && cause.subject().equals(NO_ANSWER.subject()))
+                || cause.subject().equals(Results.PROCESS_EXITED);
     }
 
     static Cause refineByFaults(Cause cause, FaultSet faults) {

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.ClientResult;
+import org.ldfi.lineage.ExitCauses;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.ExceededMaximum;
 import org.ldfi.report.DiagnosisFile;
@@ -165,6 +166,7 @@ final class FormerIds {
                 .map(masker)
                 .forEach(label -> names.addAll(List.of(SpanNames.getCallName(label), SpanNames.maskUrlIds(label))));
         return !earlier.cause().hasEarlierFormat()
+                || ExitCauses.isExit(finding.cause())
                 || (names.contains(finding.cause().endpoint())
                         && names.contains(finding.cause().subject()));
     }

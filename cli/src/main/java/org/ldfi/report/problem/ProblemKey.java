@@ -3,6 +3,7 @@ package org.ldfi.report.problem;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.ldfi.lineage.ExitCauses;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.model.Cause;
 import org.ldfi.model.ExceededMaximum;
@@ -31,10 +32,8 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
     }
 
     static ProblemKey of(Cause cause) {
-        boolean isExit =
-                (cause.kind() == Outcome.MISSING_EVIDENCE && cause.subject().equals("target"))
-                        || cause.subject().equals(Results.PROCESS_EXITED);
-        return ofOrigin(cause).withResult(isExit ? Objects.toString(cause.endpoint(), "") : cause.result());
+        return ofOrigin(cause)
+                .withResult(ExitCauses.isExit(cause) ? Objects.toString(cause.endpoint(), "") : cause.result());
     }
 
     ProblemKey withResult(String newResult) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.lineage.ClientResult;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.FindingRecord;
 
@@ -73,6 +74,12 @@ class AcceptanceScopeTest {
         Run repeated = runCommand("repeated", RESULT_TARGET.formatted("charged 2 times"), "whole-run");
 
         reportWithAcceptances(repeated, lost).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
+    void indexOfZeroInAResultDoesNotChangeTheId() {
+        assertThat(ClientResult.maskResult("charged 2 times on shard 0"))
+                .isEqualTo(ClientResult.maskResult("charged 2 times on shard 1"));
     }
 
     @Test

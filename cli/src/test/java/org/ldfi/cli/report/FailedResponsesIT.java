@@ -30,7 +30,7 @@ class FailedResponsesIT {
     @ParameterizedTest
     @CsvSource({
         "outage, 1, a later request without faults fails",
-        "late-exit, 1, exited",
+        "late-exit, 1, exited with code 1 (the response has status 503)",
         "late-violation, 1, violated",
         "late-retry, 1, violated",
         "breaker, 0, 1 ongoing"
@@ -55,6 +55,15 @@ class FailedResponsesIT {
         Run tuesday = runCampaign(effect, "--baseline", monday.path(), "--accepted", accepted);
 
         assertThat(tuesday.invocation().assertExitCode(exitCode).out()).containsIgnoringWhitespaces(expectedText);
+        if (effect.equals("late-exit")) {
+            Campaigns.execute(
+                            "replay",
+                            monday.path(),
+                            monday.readResult().findings().get(0).id(),
+                            "--services",
+                            servicesDirectory.resolve("services.yaml"))
+                    .assertExitCode(ExitCode.OK);
+        }
     }
 
     @Test

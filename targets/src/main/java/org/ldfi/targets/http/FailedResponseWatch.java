@@ -92,13 +92,10 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         Failure failure = bed.executor.findUntracedFailure(lease, null, List.of());
         if (failure == null && !bed.executor.checks.mayHaveExpired(trial.experiment(), window)) {
             failure = bed.executor.checks.runCheck(check);
-            if (failure != null && failure.result() != null && run.failure() != null) {
-                failure = run.failure().withCheck(failure);
-            }
         }
         trial.checkCurrent();
         if (failure != null) {
-            return run.withFailure(failure);
+            return addResponse(run.withFailure(failure), run);
         }
         boolean awaitsReconnection = driver.closesConnections() || bed.hasIdleFailure;
         Observation laterRun = driver.findFailingRequest(RunMode.JUDGED, awaitsReconnection);
@@ -107,6 +104,19 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
                     bed.otherRequests.findFailedRequest(trial, baseline, lease, RunMode.JUDGED, awaitsReconnection);
             laterRun = other == null ? null : other.run();
         }
-        return laterRun == null ? null : run.withLaterFailure(laterRun);
+        return laterRun == null ? null : addResponse(run.withLaterFailure(laterRun), run);
+    }
+
+    /** Appends the reason of {@code responseRun}, so that the acceptance of the further failure does not cover another response. */
+    private static Observation addResponse(Observation run, Observation responseRun) {
+        Failure failure = Objects.requireNonNull(run.failure());
+        Failure response = responseRun.failure();
+        return response == null
+                ? run
+                : run.withFailure(new Failure(
+                        failure.result(),
+                        failure.reason() + " (" + response.reason() + ")",
+                        failure.remedy(),
+                        response));
     }
 }
