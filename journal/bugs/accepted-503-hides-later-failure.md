@@ -5,4 +5,4 @@
 - **Cause:** Only passing runs got later requests and a window.
 - **Fix:** `FailedResponseWatch` runs the set once more on a new system, waits for the window, and then tests the processes, the check and the next requests. A first design sent requests at once and waited only if they failed; it would have missed the late exit and the late charge. The first fix dropped the response's reason, so an accepted late exit hid a wrong body; the reason now has both.
 - **Test:** `FailedResponsesIT.accepted503CoversOnlyASystemThatRecovers`. Its control is a breaker that closes again.
-- **Cost:** A restart and a window for each answer with a failed response, replays included. A hung request gets no window, nor does a stateless system without a check.
+- **Cost:** A restart and a window for each answer with a failed response, replays included. On a loaded machine, a campaign of six sets with one copy and the default window ran out of a budget of 10 minutes; 0.3.0 needs 59 s. A hung request gets no window, nor does a stateless system without a check.
