@@ -36,13 +36,16 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
             return decision;
         }
         int phase = decision.sample().phase();
+        // Stateless instances restart only to rule out that a failure is the late work of another experiment.
+        if (bed.file.services().stream().anyMatch(ServicesFile.Service::isStateless)
+                && performWatch(phase, false) == null) {
+            return decision;
+        }
         Experiment faultFree = trial.deriveExperiment(FaultSet.EMPTY);
         RunClassifier classifier = new RunClassifier(Set.of());
         List<Sample> samples = new ArrayList<>();
         while (samples.size() < bed.file.repeatCount() + MAX_VOID_COUNT) {
-            Observation run = bed.withLease(
-                            LeaseKind.EXCLUSIVE, lease -> Optional.ofNullable(findFurtherFailure(lease, phase)))
-                    .orElse(null);
+            Observation run = performWatch(phase, true);
             if (run == null) {
                 break;
             }
@@ -67,6 +70,14 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         return decision;
     }
 
+    private @Nullable Observation performWatch(int phase, boolean isWholeSystem)
+            throws TargetException, IOException, InterruptedException {
+        return bed.withLease(
+                        LeaseKind.EXCLUSIVE,
+                        lease -> Optional.ofNullable(findFurtherFailure(lease, phase, isWholeSystem)))
+                .orElse(null);
+    }
+
     /** A hung handler allows no later request. Without state and without a check, a failed response leaves nothing to find. */
     private boolean needsWatch(Observation run) {
         Failure failure = run.failure();
@@ -78,10 +89,10 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
     }
 
     /** Runs the experiment on a new system, and returns that run with the failure that shows at the end of its window, or null. */
-    private @Nullable Observation findFurtherFailure(Lease lease, int phase)
+    private @Nullable Observation findFurtherFailure(Lease lease, int phase, boolean isWholeSystem)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         CopyDriver driver = new CopyDriver(trial, baseline, lease);
-        driver.restartInPhase(phase, true);
+        driver.restartInPhase(phase, isWholeSystem);
         Observation run = driver.executeRun(trial.experiment().faults(), RunMode.JUDGED);
         Check check = lease.copy().getPassedCheck();
         if (check == null || !lease.copy().isHealthy()) {
