@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
@@ -74,12 +76,16 @@ class RareCallsIT extends HttpTargetTestBase {
         assertThat(runExperiment(factory).notes().otherPoints()).contains(Fault.parse("error:a.post.x@2"));
     }
 
-    @Test
-    void aFaultThatFailsOnlyTheRequestsOfACanaryIsAViolation() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFaultThatFailsOnlyTheRequestsOfACanaryIsAViolation(boolean hasOtherFirstRequest) throws Exception {
         AtomicInteger requestCount = new AtomicInteger();
         services.addService("entry", "", call -> {
             if (Files.deleteIfExists(directory.resolve("started"))) {
                 requestCount.set(0);
+            }
+            if (hasOtherFirstRequest && requestCount.get() > 0) {
+                services.forwardCall(call, "a/statistics");
             }
             boolean isCanary = requestCount.incrementAndGet() % 10 == 6;
             return services.forwardCall(call, "a/x") != 200 && isCanary ? 500 : 200;

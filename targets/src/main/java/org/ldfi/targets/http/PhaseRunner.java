@@ -103,6 +103,7 @@ final class PhaseRunner {
     /** Adds rounds, each with one run of every phase, until the tally has a decision. */
     Decision runUntilDecided() throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Decision decision = tally.getDecision();
+        boolean needsConsecutiveRuns = !baseline.isUniform(false) && bed.file.repeatCount() > 1;
         for (; decision == null; decision = tally.getDecision()) {
             for (int phase = 0; phase < driver.countPhases() && tally.getDecision() == null; phase++) {
                 if (needsRun(phase) && !repeatWithoutRestart(phase)) {
@@ -111,6 +112,11 @@ final class PhaseRunner {
             }
             tally.endRound();
             decision = tally.getDecision();
+            if (decision != null && needsConsecutiveRuns && mayHaveMissedFailure(decision)) {
+                needsConsecutiveRuns = false;
+                addConsecutiveRuns();
+                decision = tally.getDecision();
+            }
             if (decision != null
                     && decision.isPass()
                     && degradedRequestCount > 0
@@ -237,6 +243,20 @@ final class PhaseRunner {
         bed.notices.add(
                 "expect.command also fails for a run without faults once later requests have been served, so it was not repeated after them");
         return true;
+    }
+
+    /** Returns whether {@code decision} is a pass, or is flaky only by the failures of an earlier experiment. */
+    private boolean mayHaveMissedFailure(Decision decision) {
+        return decision.isPass()
+                || (!decision.sample().hasFailed() && bed.failures.countUnexplainedFailures(trial.experiment()) > 0);
+    }
+
+    /** Adds as many repeats again without phase 0, whose restart in each round keeps the processes from serving many requests. */
+    private void addConsecutiveRuns() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        for (int count = tally.listSamples().size(); count > 0; count--) {
+            repeatWithoutRestart(1 + count % baseline.predecessors().size());
+        }
+        tally.endRound();
     }
 
     /** Returns whether a run on the processes as they are has added a pass. */
