@@ -74,6 +74,22 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
+    void aLoggedFailureDoesNotMakeAFaultFlakyWhoseCallHasAnotherValueNow() throws Exception {
+        AtomicInteger port = new AtomicInteger(1);
+        services.addService("entry", "", call -> services.forwardCall(call, "a/y?port=" + port.get()));
+        services.addService("a", "", call -> 200);
+        String fault = "error:a.post.y.port=1@1";
+        FakeCampaignLog log = new FakeCampaignLog();
+
+        for (; port.get() <= 2; port.incrementAndGet()) {
+            TargetFactory factory = createFactory();
+            factory.joinCampaign(log);
+
+            assertThat(judgeEvidence(runExperiment(factory, fault), fault)).isEqualTo(Outcome.VIOLATION);
+        }
+    }
+
+    @Test
     void theFaultOfAFallbackDoesNotMeetTheSimilarCallBeforeIt() throws Exception {
         services.addService(
                 "entry",

@@ -334,11 +334,15 @@ final class ExperimentJudge {
                 checkHiddenState(expectedFault, decision.sample().run(), baseline);
             }
             List<Fault> unfiredFaults = new ArrayList<>();
-            // Passes that contradict only an earlier answer may come from a copy that calls another replica.
+            // Passes that contradict only an earlier answer may come from a copy that calls another replica, or names
+            // the call otherwise.
             boolean hasOnlyPasses =
                     decision.flakiness() != null && tally.listSamples().stream().noneMatch(Sample::hasFailed);
             for (Fault fault : experiment.faults().faults()) {
-                if ((decision.isPass() || (hasOnlyPasses && fault.kind() == FaultKind.CRASH))
+                if ((decision.isPass()
+                                || (hasOnlyPasses
+                                        && (fault.kind() == FaultKind.CRASH
+                                                || !tally.listSamples().isEmpty())))
                         && !hasFired(fault, trial, baseline, tally.listSamples(), runner)) {
                     unfiredFaults.add(fault);
                 }
