@@ -126,6 +126,25 @@ class LaterRequestsIT extends CampaignTestBase {
         assertOutcome(judgeFaults(0, "queued_order", ONE_RUN + check, ERROR), Outcome.PASS);
     }
 
+    @Test
+    @ExpectedFailure(isIntermittent = true)
+    void aRefreshThatIsDueOnlyAfterMoreThanAWindowGetsItsFault() throws Exception {
+        Path file = writeServices(formatVerdictService("front", "aging_value") + formatService("store", "leaf", 1)
+                + "copies: 1\n" + ONE_RUN);
+        Files.writeString(file, Files.readString(file).replace("late_window_ms: 2000", "late_window_ms: 400"));
+
+        runLdfi(
+                        "run",
+                        "--services",
+                        file,
+                        "--max-faults=1",
+                        "--fault-kinds=error",
+                        "--max-duration=90s",
+                        "--output",
+                        directory.resolve("out"))
+                .assertExitCode(ExitCode.OK);
+    }
+
     private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(expectedOutcome);
         assertThat(judgement.notes().flakiness()).isNull();

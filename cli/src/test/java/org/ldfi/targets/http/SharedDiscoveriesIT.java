@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.Definitions;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -33,6 +34,8 @@ import org.ldfi.targets.TargetSpec;
 @Timeout(600)
 class SharedDiscoveriesIT extends CampaignTestBase {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    private String faultKind = "error";
 
     @Test
     void aWorkerSendsTheCampaignsOtherRequestsAfterAFault() throws IOException {
@@ -76,6 +79,14 @@ class SharedDiscoveriesIT extends CampaignTestBase {
         try (InProcessCluster cluster = startCluster(text, "a")) {
             return awaitEnd(cluster, campaignId);
         }
+    }
+
+    @Test
+    @ExpectedFailure(isIntermittent = true)
+    void oneFailedCheckAfterACrashThatAStoppedWorkerWasRepeatingPreventsAPass() throws IOException {
+        faultKind = "crash";
+
+        oneFailedCheckThatAStoppedWorkerWasRepeatingPreventsAPass();
     }
 
     /** The check of one run fails, and the worker stops while it repeats that check. */
@@ -222,13 +233,13 @@ class SharedDiscoveriesIT extends CampaignTestBase {
         return cluster;
     }
 
-    private static long submitCampaign(InProcessCluster cluster, String... plans) {
+    private long submitCampaign(InProcessCluster cluster, String... plans) {
         List<Request> requests =
                 Stream.of(plans).map(plan -> new Request(Map.of("plan", plan))).toList();
         CampaignDefinition.Builder definition =
                 Definitions.createDefinition("services", 1, requests, SearchOptions.Mode.WHOLE_RUN);
         definition.getTargetBuilder().setIsSelfContained(false);
-        definition.getSearchOptionsBuilder().clearFaultKinds().addFaultKinds("error");
+        definition.getSearchOptionsBuilder().clearFaultKinds().addFaultKinds(faultKind);
         return cluster.getClient().submitCampaign(definition.build()).getCampaignId();
     }
 

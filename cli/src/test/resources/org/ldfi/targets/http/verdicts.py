@@ -266,6 +266,17 @@ def serve_lazy_login(request: Request) -> int:
     return serve_idle_login(request)
 
 
+def serve_aging_value(request: Request) -> int:
+    """Refreshes a value that is 0.6 s old, and keeps the old one if that call fails."""
+    if time.monotonic() - state.setdefault("refresh_time", time.monotonic()) > 0.6:
+        state["refresh_time"] = time.monotonic()
+        with suppress(OSError):
+            call(STORE_URLS[0] + "/refresh", request.context)
+    time.sleep(0.03)
+    call_store(request)
+    return 200
+
+
 def serve_expiring_session(request: Request) -> int:
     """The session that the reset command creates is valid for 6 s."""
     call_store(request)
