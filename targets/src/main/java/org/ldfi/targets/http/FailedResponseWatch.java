@@ -61,6 +61,11 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
                 return RepeatPolicy.chooseSample(failures);
             }
         }
+        if (samples.stream().anyMatch(Sample::isCounted)) {
+            // Copies that share state also make the outcome vary, and a gap outlasts the restart of the search.
+            bed.reduceToOneCopy();
+            trial.checkCurrent();
+        }
         samples.stream()
                 .filter(Sample::isCounted)
                 .findFirst()
