@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.Definitions;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -82,7 +81,6 @@ class SharedDiscoveriesIT extends CampaignTestBase {
     }
 
     @Test
-    @ExpectedFailure(isIntermittent = true)
     void oneFailedCheckAfterACrashThatAStoppedWorkerWasRepeatingPreventsAPass() throws IOException {
         faultKind = "crash";
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -178,24 +179,30 @@ final class CheckRunner {
                     RunNotes.GAP_PREFIX + "expect.command failed after a run of ["
                             + trial.experiment().faults() + "], and passed later without any call. If it"
                             + " awaits work in the background, raise settle_ms above the time of that work; if it saw a violation that has vanished, make it read state that lasts");
+        } else {
+            bed.failures.addRepairedCheck(new Discovery.RepairedCheck(
+                    Discovery.ExperimentKey.of(check.experiment()), TimeUnit.NANOSECONDS.toSeconds(delayNanos)));
         }
     }
 
-    /** Keeps a stop of this process from losing a failure that neither a resend nor the usual delay can still explain. */
+    /** Keeps a stop of this process from losing a failure that the usual delay does not explain. */
     private void publishFailedCheck(Trial trial, Check check, long delayNanos) {
-        FaultSet faults = check.experiment().faults();
-        if (faults.size() > 0
-                && !check.copy().getRegistry().hasLastingFault(faults)
-                && !isUsualDelay(trial, delayNanos)) {
+        if (check.experiment().faults().size() > 0 && !isUsualDelay(trial, delayNanos)) {
             trial.bed()
                     .discoveries
-                    .publishDiscovery(new Discovery.FailedCheck(Discovery.ExperimentKey.of(check.experiment())));
+                    .publishDiscovery(new Discovery.FailedCheck(
+                            Discovery.ExperimentKey.of(check.experiment()),
+                            TimeUnit.NANOSECONDS.toSeconds(delayNanos)));
         }
     }
 
     private boolean isUsualDelay(Trial trial, long delayNanos) {
         Long usualDelayNanos = repairNanosByRequest.get(trial.deriveExperiment(FaultSet.EMPTY));
-        return usualDelayNanos != null && delayNanos <= 2 * usualDelayNanos + REPAIR_MARGIN.toNanos();
+        return usualDelayNanos != null && isSimilarDelay(delayNanos, usualDelayNanos);
+    }
+
+    static boolean isSimilarDelay(long delayNanos, long usualDelayNanos) {
+        return delayNanos <= 2 * usualDelayNanos + REPAIR_MARGIN.toNanos();
     }
 
     private boolean keepsPassing(Check check) throws IOException, InterruptedException {

@@ -37,8 +37,14 @@ sealed interface Discovery {
             boolean isFinal,
             @Nullable String explanation) implements Discovery {}
 
-    /** The check of a run has failed, and is being repeated. A {@link FailedRun}, late work or a coverage gap follows, unless its process stops. */
-    record FailedCheck(ExperimentKey experiment) implements Discovery {}
+    /**
+     * The check of a run has failed for {@code delaySeconds}, and is being repeated. A {@link FailedRun}, a {@link RepairedCheck}, late work
+     * or a coverage gap follows, unless its process stops.
+     */
+    record FailedCheck(ExperimentKey experiment, long delaySeconds) implements Discovery {}
+
+    /** A failed check has begun to pass after {@code delaySeconds}, and a resend or the runs without faults explain that. */
+    record RepairedCheck(ExperimentKey experiment, long delaySeconds) implements Discovery {}
 
     /** The failures of {@code experiment} so far had another cause than its faults. */
     record ExplainedFailures(UUID id, ExperimentKey experiment, String explanation, boolean needsRefutation)

@@ -318,8 +318,7 @@ final class ExperimentJudge {
                     trial,
                     baseline,
                     passCount,
-                    bed.failures.countUnexplainedFailures(experiment)
-                            + (bed.failures.hasUnfinishedCheck(experiment) ? 1 : 0),
+                    bed.failures.countUnexplainedFailures(experiment) + (trial.hasUnfinishedCheck() ? 1 : 0),
                     bed.failures.needsRefutation(experiment));
             PhaseRunner runner = new PhaseRunner(trial, baseline, lease, tally);
             Decision decision = runner.runUntilDecided();

@@ -1,13 +1,13 @@
 package org.ldfi.targets.http;
 
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,10 @@ final class FailureLog {
 
     private final DiscoveryChannel discoveries;
     private final Map<Experiment, Entry> entriesByExperiment = new LinkedHashMap<>();
-    /** The experiments whose check has failed in another process, which has not logged how that run ended. */
-    private final Set<Experiment> unfinishedChecks = new HashSet<>();
+    /** For how many seconds the check of each experiment has failed in another process, which has not logged a failure of that run. */
+    private final Map<Experiment, Long> unfinishedChecks = new HashMap<>();
+
+    private final Map<Experiment, Long> repairSecondsByExperiment = new HashMap<>();
 
     private static final class Entry {
         String reason = "";
@@ -79,12 +81,27 @@ final class FailureLog {
                 true;
     }
 
-    synchronized void addUnfinishedCheck(Experiment experiment) {
-        unfinishedChecks.add(experiment);
+    synchronized void addUnfinishedCheck(Discovery.FailedCheck check) {
+        unfinishedChecks.merge(check.experiment().toExperiment(), check.delaySeconds(), Math::max);
+    }
+
+    synchronized void addRepairedCheck(Discovery.RepairedCheck check) {
+        discoveries.publishDiscovery(check);
+        repairSecondsByExperiment.merge(check.experiment().toExperiment(), check.delaySeconds(), Math::max);
     }
 
     synchronized boolean hasUnfinishedCheck(Experiment experiment) {
-        return unfinishedChecks.contains(experiment);
+        return unfinishedChecks.containsKey(experiment) && !isCheckRepaired(experiment);
+    }
+
+    /** Returns whether a check of {@code experiment} has failed in another process, and one was repaired after a similar time. */
+    synchronized boolean isCheckRepaired(Experiment experiment) {
+        Long failureSeconds = unfinishedChecks.get(experiment);
+        Long repairSeconds = repairSecondsByExperiment.get(experiment);
+        return failureSeconds != null
+                && repairSeconds != null
+                && CheckRunner.isSimilarDelay(
+                        TimeUnit.SECONDS.toNanos(failureSeconds), TimeUnit.SECONDS.toNanos(repairSeconds));
     }
 
     /** Records a failure. {@code explanation} is null unless something other than the fault set may have caused it. */

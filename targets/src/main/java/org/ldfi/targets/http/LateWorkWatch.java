@@ -194,6 +194,9 @@ final class LateWorkWatch {
                 ? 0
                 : RepeatPolicy.MAX_UNSAMPLED_RUN_COUNT;
         for (int voidCount = 0; voidCount < MAX_VOID_COUNT; ) {
+            // A concurrent watch without faults may change these before this watch has its result.
+            boolean hadIdleFailure = bed.hasIdleFailure;
+            int conflictCount = bed.otherRequests.countConflicts();
             WatchResult result = queue.performWatch(watch, placement);
             LOGGER.debug(
                     "the {} watch of [{}] in phase {}: {}",
@@ -224,7 +227,13 @@ final class LateWorkWatch {
                     hasFailed = true;
                     continue;
                 }
-                if (sample.isCounted() && failed.isLate() && failsWithoutFaults(watch, failed)) {
+                if (sample.isCounted()
+                        && failed.isLate()
+                        && failsWithoutFaults(watch, failed, hadIdleFailure, conflictCount)) {
+                    if (watch.getFaults().size() > 0 && failed.checkLifetime() == null) {
+                        // The faults may have caused this failure nevertheless.
+                        requiredPassCount = RepeatPolicy.MAJORITY_RUN_COUNT;
+                    }
                     voidCount++;
                     continue;
                 }
@@ -265,14 +274,14 @@ final class LateWorkWatch {
         return new Placement(canShare ? Integer.MAX_VALUE : 1, false, false);
     }
 
-    /** Returns whether the watch of the request without faults shows the same as {@code failed}. Later watches allow for that. */
-    private boolean failsWithoutFaults(Watch watch, WatchResult.Failed failed)
+    /** Returns whether the watch of the request without faults shows the same as {@code failed}. Later watches allow for that. {@code hadIdleFailure} and {@code conflictCount} are from before {@code watch}. */
+    private boolean failsWithoutFaults(
+            Watch watch, WatchResult.Failed failed, boolean hadIdleFailure, int conflictCount)
             throws TargetException, IOException, InterruptedException {
         Experiment faultFree = watch.trial().deriveExperiment(FaultSet.EMPTY);
         Failure failure = Objects.requireNonNull(failed.run().failure());
         Duration checkLifetime = failed.checkLifetime();
-        boolean hadIdleFailure = bed.hasIdleFailure;
-        int conflictCount = bed.otherRequests.countConflicts();
+        boolean isFailedResponse = failure.isFinal() && !failure.isUntraced();
         if (watch.getFaults().size() > 0) {
             // On a cluster, another worker may have answered the experiment without faults.
             watchBaseline(Trial.beginTrial(bed, faultFree), watch.baseline());
@@ -280,11 +289,12 @@ final class LateWorkWatch {
             bed.executor.checks.setLifetime(faultFree, checkLifetime);
             bed.notices.add("late work: expect.command also fails some time after a run without faults ("
                     + failure.reason() + "), so it was repeated only until then");
-        } else if (failure.isFinal() && !failure.isUntraced()) {
+        } else if (isFailedResponse) {
             bed.hasIdleFailure = true;
         }
         return checkLifetime == null
-                ? bed.hasIdleFailure != hadIdleFailure || bed.otherRequests.countConflicts() > conflictCount
+                ? (isFailedResponse && bed.hasIdleFailure != hadIdleFailure)
+                        || bed.otherRequests.countConflicts() > conflictCount
                 : bed.executor.checks.mayHaveExpired(faultFree, checkLifetime);
     }
 }

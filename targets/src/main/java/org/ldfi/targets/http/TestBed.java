@@ -112,7 +112,9 @@ final class TestBed implements AutoCloseable {
         if (discovery instanceof Discovery.FailedRun run) {
             failures.addFailedRun(run);
         } else if (discovery instanceof Discovery.FailedCheck check) {
-            failures.addUnfinishedCheck(check.experiment().toExperiment());
+            failures.addUnfinishedCheck(check);
+        } else if (discovery instanceof Discovery.RepairedCheck check) {
+            failures.addRepairedCheck(check);
         } else if (discovery instanceof Discovery.ExplainedFailures explained) {
             failures.addExplanation(explained);
         } else if (discovery instanceof Discovery.SettleTime time) {

@@ -8,14 +8,19 @@ import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /**
- * One attempt to answer an experiment. It ends with an {@link OutdatedRunException} as soon as the names of calls change, or
- * late work shows that its runs ended too early. Thread-safe.
+ * One attempt to answer an experiment. It ends with an {@link OutdatedRunException} as soon as the names of calls change,
+ * late work shows that its runs ended too early, or a repair explains the unfinished check that it counts as a failure. Thread-safe.
  */
-record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settleVersion) {
+record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settleVersion, boolean hasUnfinishedCheck) {
     static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     static Trial beginTrial(TestBed bed, Experiment experiment) {
-        return new Trial(bed, bed.getKnowledge(), experiment, bed.settleTimes.getVersion(experiment));
+        return new Trial(
+                bed,
+                bed.getKnowledge(),
+                experiment,
+                bed.settleTimes.getVersion(experiment),
+                bed.failures.hasUnfinishedCheck(experiment));
     }
 
     /** Returns the experiment with the same seed and request, and {@code faults}. */
@@ -25,7 +30,8 @@ record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settle
 
     boolean isCurrent() {
         return bed.getKnowledge().version == knowledge.version
-                && bed.settleTimes.getVersion(experiment) == settleVersion;
+                && bed.settleTimes.getVersion(experiment) == settleVersion
+                && !(hasUnfinishedCheck && bed.failures.isCheckRepaired(experiment));
     }
 
     void checkCurrent() throws TargetException {

@@ -1,0 +1,59 @@
+"""Services whose failures or calls show in only one kind of run. Usage: as systems.py."""
+import os
+import sys
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from systems import STORE_URLS, Request, call, increment_key, server, state
+
+SCRATCH_DIRECTORY = Path(os.environ["LDFI_SCRATCH_DIRECTORY"])
+# No restart clears this directory.
+PERSISTENT_DIRECTORY = Path(os.environ["START_LOG"]).parent
+
+
+def call_store(request: Request) -> bool:
+    with suppress(OSError):
+        return call(STORE_URLS[0] + "/item", request.context) == 200
+    return False
+
+
+def serve_resent_command(request: Request) -> int:
+    """The file `pending` exists until a resend of the failed command has succeeded."""
+    def resend_command() -> None:
+        while not increment_key("visits"):
+            time.sleep(0.3)
+        (SCRATCH_DIRECTORY / "pending").unlink()
+
+    if not increment_key("visits"):
+        (SCRATCH_DIRECTORY / "pending").touch()
+        threading.Thread(target=resend_command, daemon=True).start()
+    return 200
+
+
+def serve_idle_failure(request: Request) -> int:
+    """Fails the first request after idle time. Exits once, in the first idle time that follows a failed call."""
+    def exit_if_idle(request_time: float) -> None:
+        if state["last_time"] == request_time and not (PERSISTENT_DIRECTORY / "exited").exists():
+            (PERSISTENT_DIRECTORY / "exited").touch()
+            os._exit(1)
+
+    is_expired = time.monotonic() - state.get("last_time", float("inf")) > 3.9
+    state["last_time"] = time.monotonic()
+    if not call_store(request):
+        threading.Timer(3, exit_if_idle, [state["last_time"]]).start()
+    return 500 if is_expired else 200
+
+
+def serve_file_cache(request: Request) -> int:
+    """Needs the store until a file holds its item."""
+    cache_path = (SCRATCH_DIRECTORY if "--scratch" in sys.argv else PERSISTENT_DIRECTORY) / "cache"
+    if not cache_path.exists() and call_store(request):
+        cache_path.touch()
+    if "--nonce" in sys.argv:
+        call(f"{os.environ['BACKUP_URL']}/audit?nonce=n{time.monotonic_ns()}", request.context)
+    return 200 if cache_path.exists() else 500
+
+
+server.serve_forever()
