@@ -289,15 +289,24 @@ final class Dispatcher {
         return chosen;
     }
 
-    /** Returns whether the target of {@code queue} may share state between machines, and another machine is running it or, being silent, may be. */
+    /** Returns whether the target of {@code queue} may share state between machines, and another machine is running it for any campaign or, being silent, may be. */
     private boolean awaitsOtherMachine(Session session, CampaignQueue queue) {
-        return queue.campaign.getDiscoveries().needsOneMachine()
+        if (!queue.campaign.needsTargetChecks()) {
+            return false;
+        }
+        String targetName = queue.campaign.getDefinition().getTarget().getName();
+        List<CampaignQueue> targetQueues = queuesById.values().stream()
+                .filter(other ->
+                        other.campaign.getDefinition().getTarget().getName().equals(targetName))
+                .toList();
+        return targetQueues.stream()
+                        .anyMatch(other -> other.campaign.getDiscoveries().needsOneMachine())
                 && (sessions.streamMembers()
                                 .anyMatch(member -> !member.getMachine().equals(session.identity.getMachine())
                                         && !sessions.isLiveWorker(member))
                         || sessions.getSessions().stream()
                                 .anyMatch(other -> !other.identity.getMachine().equals(session.identity.getMachine())
-                                        && other.holdsExperiment(queue)));
+                                        && targetQueues.stream().anyMatch(other::holdsExperiment)));
     }
 
     private void grantTask(Session session, TaskEntry entry) {

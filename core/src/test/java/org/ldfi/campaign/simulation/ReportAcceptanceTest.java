@@ -3,8 +3,12 @@ package org.ldfi.campaign.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -108,6 +112,41 @@ class ReportAcceptanceTest {
     @ParameterizedTest
     @ValueSource(longs = {3_800, 12_000})
     void aPausedWorkerNeverSharesItsTurnWithAnotherMachine(long pauseMs) {
+        long id = submitCampaignWithSharedState();
+        List<SimulatedTarget.Run> runs = cluster.getTarget("example").runs;
+
+        cluster.getWorker(runs.get(runs.size() - 1).host()).getProcess().pause(pauseMs);
+        cluster.simulator.runFor(pauseMs + 3_000);
+
+        assertThat(cluster.getStatus(id).getLeasedTaskCount()).isEqualTo(1);
+    }
+
+    @Test
+    void campaignsOnOneTargetWithSharedStateNeverRunOnTwoMachinesAtOnce() {
+        long firstId = submitCampaignWithSharedState();
+        long secondId = cluster.submit(
+                definePassingCampaign().setSubmissionKey("second").setExperimentDelayMs(30_000));
+        Map<String, Long> endTimesMsByHost = new HashMap<>();
+        List<Experiment> overlappingExperiments = new ArrayList<>();
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            long nowMs = cluster.simulator.getTimeMs();
+            endTimesMsByHost.put(run.host(), nowMs);
+            if (Collections.max(endTimesMsByHost.values()) > nowMs) {
+                overlappingExperiments.add(run.experiment());
+            }
+            // Control runs have no delay.
+            endTimesMsByHost.put(run.host(), nowMs + (run.experiment().faults().size() > 0 ? 30_000 : 0));
+            return evidence;
+        };
+
+        assertThat(List.of(firstId, secondId))
+                .map(id -> cluster.awaitEnd(id, 10 * TIMEOUT_MS).getVerdict())
+                .containsOnly(Verdict.VERDICT_NO_BUG);
+        assertThat(endTimesMsByHost).hasSize(2);
+        assertThat(overlappingExperiments).isEmpty();
+    }
+
+    private long submitCampaignWithSharedState() {
         cluster.getWorker("worker-1").machine = "other";
         cluster.getWorker("worker-1").restart();
         cluster.simulator.runFor(1_000);
@@ -117,12 +156,7 @@ class ReportAcceptanceTest {
                 .setTaskId(Discoveries.TASK_ID)
                 .addDiscoveries(Discovery.newBuilder().setNeedsOneMachine(true)));
         cluster.simulator.runFor(3_000);
-        List<SimulatedTarget.Run> runs = cluster.getTarget("example").runs;
-
-        cluster.getWorker(runs.get(runs.size() - 1).host()).getProcess().pause(pauseMs);
-        cluster.simulator.runFor(pauseMs + 3_000);
-
-        assertThat(cluster.getStatus(id).getLeasedTaskCount()).isEqualTo(1);
+        return id;
     }
 
     /** Sends the failure of a counted pass, or else a discovery that invalidates all results. */
