@@ -127,7 +127,10 @@ final class RunCommand extends Subcommand {
             ProvisionalCampaign provisional) {
         long campaignId = submitCampaign(client, definition, writer);
         CampaignStatus status = awaitEnd(
-                client, campaignId, deadline.createEnforcer(client, definition).andThen(current -> {
+                client,
+                definition,
+                campaignId,
+                deadline.createEnforcer(client, definition).andThen(current -> {
                     if (!deadline.isExpired()) {
                         provisional.checkAnswers(current);
                     }
@@ -235,13 +238,17 @@ final class RunCommand extends Subcommand {
         return reply.getCampaignId();
     }
 
-    private CampaignStatus awaitEnd(CampaignClient client, long campaignId, Consumer<CampaignStatus> listener) {
+    private CampaignStatus awaitEnd(
+            CampaignClient client, CampaignDefinition definition, long campaignId, Consumer<CampaignStatus> listener) {
         try (ProgressDisplay display = ProgressDisplay.create(getErr())) {
             return client.awaitEnd(campaignId, ProgressDisplay.UPDATE_INTERVAL, status -> {
                 // No other worker can take over, so waiting would not help. The campaign stays resumable.
                 if (status.hasStall()) {
-                    throw new InputException(
-                            "the target cannot run: " + ProgressDisplay.describeBlocker(status.getStall()));
+                    String message = "the target cannot run: " + ProgressDisplay.describeBlocker(status.getStall());
+                    // A mesh has been validated, so only its host processes can fail.
+                    throw definition.getTarget().getIsSelfContained()
+                            ? new IncompleteException(message)
+                            : new InputException(message);
                 }
                 if (status.getSummary().getStopReason() == STOP_REASON_MIXED_VERSIONS) {
                     throw new InputException(status.getSummary().getStopMessage());

@@ -31,6 +31,8 @@ public final class YamlTreeBuilder {
     private final String sourceName;
     private final int firstLine;
     private final Map<String, YamlNode> anchors = new HashMap<>();
+    /** The values read so far, without keys and with aliases expanded. */
+    private long valueCount;
 
     private YamlTreeBuilder(Parser parser, String sourceName, int firstLine) {
         this.firstLine = firstLine;
@@ -127,9 +129,11 @@ public final class YamlTreeBuilder {
                 throw leaf.createError("alias *" + alias.getAlias().getValue() + " has no anchor that ends before it");
             }
             checkDepth(leaf, depth + anchored.height());
+            countValues(leaf, anchored.expandedSize());
             return anchored;
         }
         checkDepth(leaf, depth);
+        countValues(leaf, 1);
         YamlNode node = switch (event.getEventId()) {
             case SequenceStart -> readSequence(leaf, depth);
             case MappingStart -> readMapping(leaf, depth);
@@ -137,6 +141,15 @@ public final class YamlTreeBuilder {
         };
         ((NodeEvent) event).getAnchor().ifPresent(anchor -> anchors.put(anchor.getValue(), node));
         return node;
+    }
+
+    /** Refuses the file at the first value past the limit, since the tree of the whole file may not fit into the heap. */
+    private void countValues(YamlNode position, long count) {
+        valueCount += count;
+        if (valueCount > MAX_EXPANDED_NODES) {
+            throw position.createError(
+                    "the file exceeds the limit of " + MAX_EXPANDED_NODES + " values, aliases expanded");
+        }
     }
 
     private static void checkDepth(YamlNode position, int depth) {
@@ -160,6 +173,7 @@ public final class YamlTreeBuilder {
         List<YamlNode> values = new ArrayList<>();
         while (!parser.checkEvent(Event.ID.MappingEnd)) {
             YamlNode key = readNode("a key", depth + 1);
+            valueCount -= key.expandedSize();
             YamlNode value = readNode(YamlNode.quote(key.asString()), depth + 1);
             YamlNode.Entry previous = entries.put(key.asString(), new YamlNode.Entry(key, value));
             if (previous != null) {
@@ -191,10 +205,6 @@ public final class YamlTreeBuilder {
         for (YamlNode child : children) {
             size += child.expandedSize();
             height = Math.max(height, child.height() + 1);
-        }
-        if (size > MAX_EXPANDED_NODES) {
-            throw position.createError(
-                    position.label() + " exceeds the limit of " + MAX_EXPANDED_NODES + " values, aliases expanded");
         }
         return new YamlNode(sourceName, position.line(), position.label(), null, items, entries, size, height);
     }

@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
 import org.ldfi.solver.FindingGroup.Sample;
 import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -30,6 +33,7 @@ final class FindingTable {
     private record Selection(FindingGroup group, Sample sample) {}
 
     private final SearchOptions options;
+    private final Map<Request, List<Integer>> indexesByRequest;
     private final ExperimentTable experiments;
     private final DiagramBuilder sets = new DiagramBuilder();
     /** The requests that a run stands for, if its set was reported by itself. A label may unite several such reports. */
@@ -49,6 +53,9 @@ final class FindingTable {
 
     FindingTable(SearchOptions options, ExperimentTable experiments) {
         this.options = options;
+        indexesByRequest = IntStream.range(0, options.requests().size())
+                .boxed()
+                .collect(Collectors.groupingBy(options.requests()::get));
         this.experiments = experiments;
     }
 
@@ -235,11 +242,11 @@ final class FindingTable {
     /** Returns whether a reported set for the seed and request of {@code experiment} is a subset of its faults. */
     boolean coversExperiment(Experiment experiment) {
         addPendingSets();
+        List<Integer> requestIndexes = indexesByRequest.getOrDefault(experiment.request(), List.of());
         return sets.containsSubset(
                 experiment.faults(),
                 label -> label.seed() == experiment.seed()
-                        && label.requests().stream()
-                                .anyMatch(index -> options.requests().get(index).equals(experiment.request())));
+                        && requestIndexes.stream().anyMatch(label.requests()::get));
     }
 
     long getSetCount() {

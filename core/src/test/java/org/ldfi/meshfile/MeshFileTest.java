@@ -144,6 +144,14 @@ class MeshFileTest {
                 "m.yaml:103: with the call to s100.get, the call tree exceeds the limit of 100 nested calls");
     }
 
+    /** The tree of a whole file below the size limit can need over 2 GiB. */
+    @Test
+    void fileIsRefusedAtTheFirstValuePastTheLimit() {
+        assertRefused(
+                "a: &a [" + "x,".repeat(999) + "]\nb:\n" + "- *a\n".repeat(5000) + "- [malformed",
+                "m.yaml:4001: the file exceeds the limit of 4000000 values");
+    }
+
     @Test
     void unreadableFileIsRefused(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("m.yaml");

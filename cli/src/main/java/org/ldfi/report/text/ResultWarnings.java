@@ -39,8 +39,8 @@ public final class ResultWarnings {
     private static String describeStop(StopReason reason) {
         return switch (reason) {
             case MAX_EXPERIMENTS ->
-                "The budget of experiments ran out; a larger --max-experiments resumes the campaign.";
-            case MAX_DURATION -> "The time budget ran out; a larger --max-duration resumes the campaign.";
+                "The budget of experiments ran out; repeat the command with a larger --max-experiments.";
+            case MAX_DURATION -> "The time budget ran out; repeat the command with a larger --max-duration.";
             case CANCELLED -> "The campaign was cancelled.";
             case NONDETERMINISTIC -> "Two runs of one experiment disagreed, so no conclusion of the search holds.";
             case FLAKY -> "The outcome of some fault sets kept varying, so they are neither findings nor passes.";

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.cli.CommandResult;
@@ -69,6 +72,31 @@ class MeshCommandsIT {
 
             assertThat(target.run(experiment)).isEqualTo(evidence);
         }
+    }
+
+    @Test
+    void campaignIsIncompleteIfItsHostsKeepDying(@TempDir Path directory) throws Exception {
+        List<ProcessHandle> earlierProcesses = findHostProcesses();
+        FutureTask<CommandResult> run = new FutureTask<>(() -> CommandResult.runLdfi(
+                "run",
+                "examples/example.yaml",
+                "--mesh-processes=1",
+                "--workers=1",
+                "--output",
+                directory.resolve("output")));
+        new Thread(run).start();
+
+        Awaitility.await()
+                .pollInterval(Duration.ofMillis(10))
+                .atMost(Duration.ofMinutes(5))
+                .until(() -> {
+                    findHostProcesses().stream()
+                            .filter(process -> !earlierProcesses.contains(process))
+                            .forEach(ProcessHandle::destroyForcibly);
+                    return run.isDone();
+                });
+
+        assertThat(run.get().assertExitCode(ExitCode.INCOMPLETE).err()).contains("the target cannot run");
     }
 
     @Test

@@ -2,17 +2,24 @@ package org.ldfi.cli.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PrintWriter;
 import java.io.RandomAccessFile;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.Main;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.Report;
 import org.ldfi.report.store.CampaignDirectory;
@@ -39,6 +46,30 @@ class TimeLimitTest {
             assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err())
                     .contains("before the input files");
         }
+    }
+
+    @Test
+    @ExpectedFailure
+    void blockedWriteOfTheResultEnds() {
+        long startNanos = System.nanoTime();
+        CompletableFuture<Boolean> isWritable =
+                new CompletableFuture<Boolean>().completeOnTimeout(true, 8, TimeUnit.SECONDS);
+        PrintWriter out = new PrintWriter(new StringWriter() {
+            @Override
+            public void write(String text, int offset, int length) {
+                assertThat(isWritable.join()).isTrue();
+            }
+        });
+
+        Main.execute(
+                out,
+                new PrintWriter(Writer.nullWriter()),
+                "run",
+                "examples/example.yaml",
+                "--max-duration=5s",
+                "--output=" + root.resolve("out"));
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(7));
     }
 
     @ParameterizedTest

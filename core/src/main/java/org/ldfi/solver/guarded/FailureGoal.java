@@ -104,6 +104,7 @@ final class FailureGoal implements Goal {
                     .addIncompleteSetsBuilder()
                     .setSeed(workspace.domain.seed())
                     .setRequests(SolverCodec.encodeBitSet(coverage.requests()))
+                    .addAllListedRequests(coverage.listedRequests())
                     .setRequestIndex(coverage.run().getRequestIndex())
                     .addAllFaults(answer.encodeFaults(workspace, faults)));
         }

@@ -2,7 +2,9 @@ package org.ldfi.solver.guarded;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.model.Cause;
@@ -49,14 +51,31 @@ final class FailureReporter {
                 smallerSets.addDiagram(sets);
             }
         }
+        reportIncompleteSets(answers, round);
+    }
+
+    /** Reports each set once for each cause, since the diagram keeps the requests of every report. */
+    private void reportIncompleteSets(List<JobAnswer> answers, int round) {
+        record CausedSet(long seed, FaultSet faults, Cause cause) {}
+        Map<CausedSet, BitSet> requestsBySet = new LinkedHashMap<>();
         for (JobAnswer answer : answers) {
             hasReports = true;
             List<Fault> faults =
                     answer.getFaultIdsList().stream().map(Fault::parse).toList();
             for (IncompleteSet set : answer.getIncompleteSetsList()) {
-                reportIncompleteSet(set, decodeFaults(faults, set.getFaultsList()), round);
+                FaultSet faultSet = decodeFaults(faults, set.getFaultsList());
+                BitSet requests = requestsBySet.computeIfAbsent(
+                        new CausedSet(set.getSeed(), faultSet, getCause(set, faultSet)), absent -> new BitSet());
+                requests.or(SolverCodec.decodeBitSet(set.getRequests()));
+                set.getListedRequestsList().forEach(requests::set);
             }
         }
+        requestsBySet.forEach((set, requests) -> {
+            // Other runs of the set may stand for all the requests of these.
+            if (!requests.isEmpty()) {
+                context.reportFailingSet(set.seed(), requests, set.faults(), set.cause(), round);
+            }
+        });
     }
 
     /** Tells the workers the reported sets, whose supersets the enumeration of the next size leaves out. */
@@ -81,14 +100,9 @@ final class FailureReporter {
         return new FaultSet(indexes.stream().map(faults::get).toList());
     }
 
-    private void reportIncompleteSet(IncompleteSet set, FaultSet faults, int round) {
+    private Cause getCause(IncompleteSet set, FaultSet faults) {
         Request request = options.requests().get(set.getRequestIndex());
         Judgement judgement = context.getJudgement(new Experiment(set.getSeed(), request, faults));
-        Cause cause = Objects.requireNonNull(Objects.requireNonNull(judgement).cause());
-        BitSet requests = SolverCodec.decodeBitSet(set.getRequests());
-        // Other runs of the set may stand for all the requests of this one.
-        if (!requests.isEmpty()) {
-            context.reportFailingSet(set.getSeed(), requests, faults, cause, round);
-        }
+        return Objects.requireNonNull(Objects.requireNonNull(judgement).cause());
     }
 }

@@ -36,8 +36,11 @@ final class IncompleteRuns {
     /** A fault set in the campaign's scope, for one class. */
     record Key(int classIndex, IntSet faults) {}
 
-    /** The requests for which a run shows that its set fails. */
-    record Coverage(IncompleteRun run, BitSet requests) {}
+    /**
+     * The requests for which a run shows that its set fails. Those of a single group are in {@code listedRequests}, since a
+     * bit set for each group would take quadratic space.
+     */
+    record Coverage(IncompleteRun run, BitSet requests, IntList listedRequests) {}
 
     private final Map<Key, List<Coverage>> coverages = new HashMap<>();
     private final Map<Key, List<Coverage>> failingRuns = new LinkedHashMap<>();
@@ -119,7 +122,9 @@ final class IncompleteRuns {
                 (BitSet) workspace.domain.classes().get(key.classIndex()).clone());
         BitSet covered = (BitSet) uncovered.clone();
         Derivation derived = workspace.deriveRun(key.classIndex());
-        if (derived.undetermined && !(run.hasLostSpans() && isDerived(run.getLostSpans(), derived))) {
+        boolean coversOneGroup =
+                derived.undetermined && !(run.hasLostSpans() && isDerived(run.getLostSpans(), derived));
+        if (coversOneGroup) {
             covered.and(workspace.requestGroups.expandRequest(run.getRequestIndex()));
         }
         if (covered.isEmpty()) {
@@ -128,7 +133,10 @@ final class IncompleteRuns {
         }
         uncovered.andNot(covered);
         List<Coverage> runs = coverages.computeIfAbsent(key, absent -> new ArrayList<>());
-        runs.add(new Coverage(run, covered));
+        runs.add(
+                coversOneGroup
+                        ? new Coverage(run, new BitSet(), IntArrayList.toList(covered.stream()))
+                        : new Coverage(run, covered, IntList.of()));
         if (uncovered.isEmpty()) {
             failingRuns.put(key, runs);
         }

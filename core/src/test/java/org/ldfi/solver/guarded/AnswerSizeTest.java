@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,6 +16,7 @@ import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.Request;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchWorker;
@@ -57,26 +59,60 @@ class AnswerSizeTest {
                         .build());
     }
 
+    /** The crash of the collector loses spans that may test an attribute, so it runs for each request. */
+    @Test
+    void answerGrowsLinearlyWithTheRequestsThatLoseSpans() {
+        int requestCount = 4000;
+        Mesh mesh = MeshFile.parse("""
+                version: 1
+                entry: {call: front.get, attempts: 2}
+                telemetry: {exports: [{services: [front], step: {name: export, call: collector.ingest}}]}
+                services:
+                  front: {replicas: 2, endpoints: {get: {steps: [{call: collector.get, attempts: 2, timeout_ms: 50}]}}}
+                  collector: {endpoints: {ingest: {}, get: {}}}
+                """, "test mesh");
+        List<Request> requests = IntStream.range(0, requestCount)
+                .mapToObj(index -> new Request(Map.of("user", "u" + index)))
+                .toList();
+        SearchOptions options = new OptionsBuilder(requests, 1)
+                .setPacking(SearchOptions.Packing.OFF)
+                .setWorkerCount(1)
+                .build();
+
+        Search search = runSearch(mesh, options, new TaskQueue(), 32 * requestCount);
+
+        assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
+        assertThat(search.getExperimentCount()).isGreaterThan(requestCount);
+        assertThat(search.getFindings())
+                .isNotEmpty()
+                .allMatch(finding -> finding.affectedRequests().cardinality() == requestCount);
+    }
+
     private static void runUntilAbandoned(Mesh mesh, SearchOptions options) {
+        TaskQueue queue = new TaskQueue();
+
+        assertThat(runSearch(mesh, options, queue, 64 << 20).getStatus()).isEqualTo(Search.Status.RUNNING);
+        assertThat(queue.isEmpty()).as("no job of the next method is open").isFalse();
+    }
+
+    /** Runs a search until it ends or a job is abandoned. */
+    private static Search runSearch(Mesh mesh, SearchOptions options, TaskQueue queue, int maxAnswerBytes) {
         Emulator emulator = new Emulator(mesh);
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
         SearchWorker worker = new SearchWorker(options);
-        TaskQueue queue = new TaskQueue();
         search.setTaskListener(queue);
 
         JobAnswer answer = JobAnswer.getDefaultInstance();
-        while (!answer.getIsAbandoned()) {
+        while (!answer.getIsAbandoned() && search.getStatus() == Search.Status.RUNNING) {
             int version = worker.getLineageVersion();
             worker.mergeDeltas(version, search.getDeltas(version, search.getLineageVersion()));
             TaskResult result = TaskExecutor.executeTask(worker, () -> emulator, queue.takeFirst(), 0);
             if (result instanceof TaskResult.Solved solved) {
-                assertThat(solved.answer().size()).isLessThan(64 << 20);
+                assertThat(solved.answer().size()).isLessThan(maxAnswerBytes);
                 answer = SolverCodec.parseMessage(JobAnswer.parser(), solved.answer());
             }
             search.applyResult(result);
         }
-
-        assertThat(search.getStatus()).isEqualTo(Search.Status.RUNNING);
-        assertThat(queue.isEmpty()).as("no job of the next method is open").isFalse();
+        return search;
     }
 }
