@@ -58,9 +58,13 @@ final class ExperimentRunner {
     private record Run(
             @Nullable TargetAnswer answer,
             String failure,
-            boolean isFreshTarget,
+            TargetPool.AcquiredTarget acquired,
             @Nullable Evidence controlEvidence,
-            Map<String, String> buildChecksums) {}
+            Map<String, String> buildChecksums) {
+        boolean isFreshTarget() {
+            return acquired.isFresh();
+        }
+    }
 
     ExperimentRunner(CampaignDefinition definition, TargetPool targets, EventLoop clock, StallMeter stalls) {
         this.definition = definition;
@@ -102,7 +106,7 @@ final class ExperimentRunner {
         lastPass = null;
         Judgement judgement;
         try {
-            judgement = judgeControl(control, runControl(search, control, false));
+            judgement = judgeControl(control, callTarget(search, control, targets.acquireTarget(true), null));
         } catch (LimitExceededException controlException) {
             judgement = EvidenceChecker.judgeTargetFailure(String.valueOf(controlException.getMessage()));
         }
@@ -121,7 +125,7 @@ final class ExperimentRunner {
         }
         Run run;
         try {
-            run = callTarget(search, task.experiment(), needsFreshTarget, control);
+            run = callTarget(search, task.experiment(), targets.acquireTarget(needsFreshTarget), control);
         } catch (LimitExceededException exception) {
             return toReport(task, search.discardOversizeRun(task, exception, clock.getTimeMs() - startMs));
         }
@@ -158,19 +162,25 @@ final class ExperimentRunner {
                 result != null && task.experiment().isProbe() ? findProbeControl(task, result, run, control) : null;
         if (controlJudgement == null) {
             lastPass = null;
-            controlJudgement = judgeControl(
-                    control, task.experiment().equals(control) ? run : runControl(search, control, result != null));
+            controlJudgement =
+                    judgeControl(control, task.experiment().equals(control) ? run : runControl(search, control, run));
         }
         return report.setControl(SolverCodec.encodeJudgement(controlJudgement));
     }
 
     /**
      * After a run without an answer, running instances would hide a target that can no longer start. After an answered
-     * failure, its instance may have exited, so only a fresh one shows that this machine is broken.
+     * failure, its instance may have exited, so only a fresh one shows that this machine is broken. An instance that is older than
+     * a fresh one may have started before the breakage.
      */
-    private Run runControl(SearchWorker search, Experiment control, boolean wasAnswered) throws TargetException {
-        Run run = callTarget(search, control, !wasAnswered, null);
-        return run.answer() != null || run.isFreshTarget() ? run : callTarget(search, control, true, null);
+    private Run runControl(SearchWorker search, Experiment control, Run failedRun) throws TargetException {
+        TargetPool.AcquiredTarget acquired = failedRun.answer() != null && failedRun.isFreshTarget()
+                ? targets.acquireSameTarget(failedRun.acquired().target())
+                : targets.acquireTarget(failedRun.answer() == null);
+        Run run = callTarget(search, control, acquired, null);
+        return run.answer() != null || run.isFreshTarget()
+                ? run
+                : callTarget(search, control, targets.acquireTarget(true), null);
     }
 
     /** Returns the judgement to report as the control run of an answered probe, or null if it needs a separate one. */
@@ -210,11 +220,13 @@ final class ExperimentRunner {
         return true;
     }
 
-    /** Throws {@link TargetException} only for a failure of the harness. */
+    /** Releases {@code acquired}, and throws {@link TargetException} only for a failure of the harness. */
     private Run callTarget(
-            SearchWorker search, Experiment experiment, boolean needsFreshTarget, @Nullable Experiment control)
+            SearchWorker search,
+            Experiment experiment,
+            TargetPool.AcquiredTarget acquired,
+            @Nullable Experiment control)
             throws TargetException {
-        TargetPool.AcquiredTarget acquired = targets.acquireTarget(needsFreshTarget);
         boolean isReusable = false;
         try {
             ControlSession session = new ControlSession(acquired.target(), control);
@@ -231,7 +243,7 @@ final class ExperimentRunner {
                 // Only a new start can bring the expected version.
                 targets.discardFactory();
             }
-            return new Run(answer, "", acquired.isFresh(), session.getEvidence(), checksums);
+            return new Run(answer, "", acquired, session.getEvidence(), checksums);
         } catch (TargetException exception) {
             if (exception.isInfrastructureFailure()) {
                 throw exception;
@@ -239,7 +251,7 @@ final class ExperimentRunner {
             return new Run(
                     null,
                     String.valueOf(exception.getMessage()),
-                    acquired.isFresh(),
+                    acquired,
                     null,
                     acquired.factory().checkBuild(false));
         } finally {

@@ -65,6 +65,18 @@ final class TargetPool {
         }
     }
 
+    /** Acquires {@code target} again or, if it is closed or in use, a fresh one. */
+    AcquiredTarget acquireSameTarget(Target target) throws TargetException {
+        synchronized (this) {
+            TargetProvider.Factory loadedFactory = loadFactory();
+            if (idleTargets.removeLastOccurrence(target)) {
+                acquiredCount++;
+                return new AcquiredTarget(loadedFactory, target, false);
+            }
+        }
+        return acquireTarget(true);
+    }
+
     void releaseTarget(AcquiredTarget acquired, boolean isReusable) {
         try {
             if (!isReusable) {

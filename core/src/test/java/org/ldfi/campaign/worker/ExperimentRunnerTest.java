@@ -3,8 +3,10 @@ package org.ldfi.campaign.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +26,7 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchWorker;
@@ -63,6 +66,41 @@ class ExperimentRunnerTest {
         assertThat(report.getControl().getReason()).isEqualTo("no database");
     }
 
+    /** Only the instances that start after a bad deployment are broken, and another slot still has an older one. */
+    @Test
+    void aFailureInAFreshTargetGetsNoControlRunInAnOlderOne() throws TargetException {
+        Request request = Meshes.EXAMPLE.requests().get(0);
+        Emulator emulator = new Emulator(Meshes.EXAMPLE);
+        List<Runnable> otherSlotActions = new ArrayList<>();
+        Target brokenTarget = experiment -> {
+            loop.concurrentActions.addAll(otherSlotActions);
+            otherSlotActions.clear();
+            return Breakage.VIOLATION.answer(emulator.run(experiment));
+        };
+        TargetPool pool = new TargetPool(
+                pinned -> () -> isMachineBroken ? brokenTarget : emulator,
+                PinnedTarget.getDefaultInstance(),
+                new WorkerDiscoveries(discoveries -> {}));
+        CampaignDefinition definition = Definitions.createDefinition(
+                        "example", 1, List.of(request), SearchOptions.Mode.WHOLE_RUN)
+                .build();
+        StallMeter stalls = new StallMeter(loop);
+        stalls.start(() -> {});
+        TargetPool.AcquiredTarget olderTarget = pool.acquireTarget(false);
+        isMachineBroken = true;
+        otherSlotActions.add(() -> pool.releaseTarget(olderTarget, true));
+        Experiment faulty = new Experiment(1, request, FaultSet.EMPTY.with(new Fault(FaultKind.CRASH, "unused.0")));
+
+        TaskReport.Builder report = new ExperimentRunner(definition, pool, loop, stalls)
+                .runExperiment(
+                        new SearchWorker(SolverCodec.decodeOptions(definition.getSearchOptions())),
+                        new Task.Run(1, 0, 0, faulty, Purpose.CONFIRMATION, true),
+                        true,
+                        new Experiment(1, request, FaultSet.EMPTY));
+
+        assertThat(report.getControl().getReason()).isEqualTo("no database");
+    }
+
     @ParameterizedTest
     @CsvSource({"true, FAILURE_KIND_WORKER", "false, FAILURE_KIND_INTERNAL"})
     void anExceptionCountsAgainstTheTaskOnlyIfTheWorkerDidNotCancelIt(boolean isCancelled, FailureKind expectedKind) {
@@ -87,6 +125,9 @@ class ExperimentRunnerTest {
 
     /** A clock with one timer, which fires on time. */
     private static final class ManualLoop implements EventLoop {
+        /** What other threads do before the clock is next read. */
+        final List<Runnable> concurrentActions = new ArrayList<>();
+
         private long timeMs;
         private long dueTimeMs;
         private Runnable dueAction = () -> {};
@@ -111,6 +152,8 @@ class ExperimentRunnerTest {
 
         @Override
         public long getTimeNanos() {
+            concurrentActions.forEach(Runnable::run);
+            concurrentActions.clear();
             return timeMs * 1_000_000;
         }
 
