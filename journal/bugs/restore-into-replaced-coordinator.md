@@ -8,12 +8,15 @@
 - **Test:** `RestoreGuardsIT.aRestoreSkipsACoordinatorThatDoesNotKnowOfItsReplacement` and `aBackupShowsThatTheOnlyLocalCoordinatorWasReplaced`.
 - **Cost:** A backup also holds its epoch and voters.
 
-## Still open
+## A backup from before the replacement
 
-A backup from before the replacement, on a machine that holds only the stale disk (`ClusterKnownIssuesIT`). Nothing is lost, but the command exits with 0.
+On a machine that holds only the stale disk, the command still exited with 0. It cannot know the effect there, so it now writes the backup and exits with 3
+if the cluster has a standby and a voter's log may be elsewhere. A restore on a true voter on separate machines gets that code too, and takes effect as before.
+The tests are `RestoreGuardsIT.aRestoreOfAnOlderBackupOnAReplacedCoordinatorReportsNoSuccess` and `aRestoreAfterTheLossOfAMajorityOfTheLocalDisksSucceeds`.
 
 | option | why not |
 | --- | --- |
 | Refuse | All nodes are stopped, so the command reads the same bytes as on a voter that was stopped first. It would refuse every restore on separate machines with a standby. |
 | Let the voters copy the backup | They would have to wait for the replaced node at every start, although it was replaced because it may be lost. |
 | Compare the disk's age with `--replace-after` | A cluster that needs a restore has usually been down for longer. |
+| Wait until the cluster has applied the backup | A script that starts the nodes after the command would hang. |

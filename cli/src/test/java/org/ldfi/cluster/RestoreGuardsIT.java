@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.launch.ClusterReport;
@@ -28,7 +29,7 @@ import org.ldfi.files.SyncedFiles;
 class RestoreGuardsIT {
     static final Path OLD_BACKUP = Path.of("cli/src/test/resources/org/ldfi/cluster/backup-v1.bin");
     private static final String NAME = "coordinator-0";
-    static final Epoch EPOCH =
+    private static final Epoch EPOCH =
             Epochs.createSuccessor(List.of()).setStart(LogPositions.EMPTY).build();
 
     @TempDir
@@ -140,6 +141,35 @@ class RestoreGuardsIT {
         // Without any log, the cluster starts with its first voters again.
         cluster.wipeDisk(NAME);
         cluster.runClusterCommand("restore", backup, "--name", NAME).assertExitCode(0);
+    }
+
+    @Test
+    void aRestoreOfAnOlderBackupOnAReplacedCoordinatorReportsNoSuccess() throws IOException {
+        TestCluster cluster = createCluster();
+        // These disks are on other machines.
+        for (String name : writeLogsAfterReplacement(cluster).listNames()) {
+            cluster.wipeDisk(name);
+        }
+
+        assertThat(cluster.runClusterCommand("restore", OLD_BACKUP, "--name", NAME)
+                        .assertExitCode(ExitCode.INCOMPLETE)
+                        .err())
+                .contains("whether a standby has replaced " + NAME);
+    }
+
+    @Test
+    void aRestoreAfterTheLossOfAMajorityOfTheLocalDisksSucceeds() throws IOException {
+        try (TestCluster cluster = createCluster("--workers", 0)) {
+            cluster.startAll();
+            cluster.runClusterCommand("down").assertExitCode(0);
+            cluster.wipeDisk("coordinator-1");
+            cluster.wipeDisk("coordinator-2");
+
+            cluster.runClusterCommand("restore", OLD_BACKUP).assertExitCode(0);
+
+            cluster.startAll();
+            assertThat(Submissions.listKeys(cluster)).isNotEmpty();
+        }
     }
 
     @Test

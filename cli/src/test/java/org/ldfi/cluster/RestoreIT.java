@@ -3,8 +3,12 @@ package org.ldfi.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.cli.CommandResult;
@@ -43,6 +47,35 @@ class RestoreIT {
                             "coordinator", "--dir", cluster.getRoot(), "--name", NAME, "--data-dir", dataDirectory)
                     .assertRefused("a backup was restored into", "misspelt");
         }
+    }
+
+    @Test
+    void aRestoreOverADamagedSegmentPrintsNoLogOfRatis() throws IOException, InterruptedException {
+        TestCluster cluster = new TestCluster(directory.resolve("cluster"));
+        try (FileSystem fixture =
+                FileSystems.newFileSystem(Path.of("cli/src/test/resources/org/ldfi/cluster/coordinator-v4.zip"))) {
+            StoredCoordinatorIT.installFixture(cluster, fixture, "killed");
+        }
+        try (Stream<Path> paths = Files.walk(cluster.getDirectory().getDataDirectory(NAME))) {
+            for (Path segment : paths.filter(
+                            path -> path.getFileName().toString().startsWith("log_"))
+                    .toList()) {
+                byte[] content = Files.readAllBytes(segment);
+                content[0] ^= 1;
+                Files.write(segment, content);
+            }
+        }
+
+        Process restore = new ProcessBuilder(cluster.createJavaCommand(
+                        "cluster",
+                        "restore",
+                        "--dir",
+                        cluster.getRoot().toString(),
+                        RestoreGuardsIT.OLD_BACKUP.toString()))
+                .start();
+
+        assertThat(restore.errorReader().lines()).noneMatch(line -> line.contains("ratis"));
+        assertThat(restore.waitFor()).isZero();
     }
 
     @Test

@@ -65,15 +65,21 @@ public final class TestCluster implements AutoCloseable {
         classPath = classes + File.pathSeparator + classPath;
     }
 
-    /** Starts one node, as on a machine of its own. */
-    public void startNode(String role, String name, String... options) throws IOException {
+    /** Returns the mutable command line of a new JVM that runs {@code ldfi} with {@code arguments}. */
+    List<String> createJavaCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx512m",
                 "-cp",
                 classPath,
                 Main.class.getName()));
-        command.addAll(List.of(role, "--dir", getRoot().toString(), "--name", name));
+        command.addAll(List.of(arguments));
+        return command;
+    }
+
+    /** Starts one node, as on a machine of its own. */
+    public void startNode(String role, String name, String... options) throws IOException {
+        List<String> command = createJavaCommand(role, "--dir", getRoot().toString(), "--name", name);
         command.addAll(List.of(options));
         Files.createDirectories(directory.getLogDirectory());
         new ProcessBuilder(command)

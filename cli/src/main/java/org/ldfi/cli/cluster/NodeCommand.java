@@ -84,11 +84,6 @@ abstract class NodeCommand extends DirectoryCommand {
         System.getProperties().putIfAbsent(prefix + "log.org.apache.ratis", "warn");
         // It warns ten times a second about a follower that is down.
         System.getProperties().putIfAbsent(prefix + "log.org.apache.ratis.grpc.server.GrpcLogAppender", "error");
-        // They log exceptions that they also throw, such as for a segment that is purged during a pass of the scrubber.
-        System.getProperties().putIfAbsent(prefix + "log.org.apache.ratis.util.FileUtils", "error");
-        System.getProperties()
-                .putIfAbsent(
-                        prefix + "log.org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogInputStream", "off");
         Logger.getLogger("").setLevel(Level.WARNING);
     }
 

@@ -36,7 +36,8 @@ final class RestoreCommand extends DirectoryCommand {
 
     @Override
     int run(ClusterDirectory directory) throws IOException {
-        String coordinatorName = selectCoordinator(Backups.readLocalVoters(directory));
+        Voters voters = Backups.readLocalVoters(directory);
+        String coordinatorName = selectCoordinator(voters);
         DataDirectoryRecord record = new DataDirectoryRecord(directory, coordinatorName);
         Path destination = dataDirectory == null ? record.findDataDirectory() : dataDirectory;
         List<String> unreadNames = Backups.restoreBackup(directory, file, coordinatorName, destination);
@@ -46,11 +47,20 @@ final class RestoreCommand extends DirectoryCommand {
                                 + "Once they have copied it, what was acknowledged after the backup is no longer served; each keeps its"
                                 + " previous log as superseded-TIME/.%n",
                         destination, coordinatorName);
-        if (!unreadNames.isEmpty()) {
-            getOut().printf(
-                            "This machine has no log of %s. If one is ahead of the logs here, the backup is not applied: 'ldfi cluster"
-                                    + " status' then asks for 'ldfi cluster recover' or, if a standby has replaced %s, lists it as unused-backup.%n",
-                            String.join(", ", unreadNames), coordinatorName);
+        if (unreadNames.isEmpty()) {
+            return ExitCode.OK;
+        }
+        getOut().printf(
+                        "This machine has no log of %s. If one is ahead of the logs here, the cluster waits, and 'ldfi cluster status'"
+                                + " asks for 'ldfi cluster recover'.%n",
+                        String.join(", ", unreadNames));
+        // The voters start only with an answer from each other, but they do not wait for a replaced node.
+        if (!voters.listNonVoterNames().isEmpty()) {
+            getErr().printf(
+                            "The restore is unconfirmed: only those logs show whether a standby has replaced %s, whose backup the cluster"
+                                    + " would then ignore. If 'ldfi cluster status' lists it as unused-backup after the start, restore on a voter.%n",
+                            coordinatorName);
+            return ExitCode.INCOMPLETE;
         }
         return ExitCode.OK;
     }

@@ -76,7 +76,7 @@ public final class Backups {
      * Puts the backup {@code file} into the data directory of the coordinator {@code name}. Once every voter runs, that
      * coordinator starts an epoch from it, which the others copy, unless one has entries that no log of this machine has.
      *
-     * @return the other voters, as far as this machine knows them, that have no log on it
+     * @return the other voters, as far as this machine knows them, whose logs may be on other machines
      */
     public static List<String> restoreBackup(ClusterDirectory directory, Path file, String name, Path dataDirectory)
             throws IOException {
@@ -104,12 +104,23 @@ public final class Backups {
                     },
                     voters.set(),
                     true);
+            boolean hasRun = replacedLogs.stream().anyMatch(Backups::hasBeenActive);
+            List<String> localNames = Launcher.listLocalCoordinators(config);
             return voters.listNames().stream()
                     .filter(voter -> !voter.equals(name) && !logsByName.containsKey(voter))
+                    // A local voter that was not started from this cluster directory may have an unrecorded data
+                    // directory.
+                    .filter(voter ->
+                            !localNames.contains(voter) || (hasRun && !Files.exists(directory.getLogFile(voter))))
                     .toList();
         } catch (DamagedLogException | UncheckedIOException | InvalidProtocolBufferException e) {
             throw new InputException(file + ": the backup is damaged: " + e.getMessage(), e);
         }
+    }
+
+    /** Returns whether a coordinator has run with {@code log}, or with one that its pending backup replaced. */
+    private static boolean hasBeenActive(LogStore.Content log) {
+        return log.epoch().getPending() ? log.epoch().getReplacedEntry().getTerm() > 0 : !Epochs.isEmpty(log.epoch());
     }
 
     private static void checkVoter(Voters voters, String name) {
