@@ -39,9 +39,15 @@ public record Judgement(
      */
     public boolean agreesWith(Judgement other) {
         return outcome == other.outcome
+                && hasUnreachedFault() == other.hasUnreachedFault()
                 && (notes != null
                         || other.notes != null
                         || (evidenceDigest == other.evidenceDigest && reason.equals(other.reason)));
+    }
+
+    /** Returns whether this is no pass only because the runs did not reach one of the faults. */
+    public boolean hasUnreachedFault() {
+        return notes != null && notes.flakiness() != null && notes.flakiness().endsWith(RunNotes.UNREACHED_SUFFIX);
     }
 
     /** Returns whether the target runs real processes, whose times and routing vary between runs. */

@@ -23,6 +23,9 @@ public record RunNotes(
     /** Starts a remark about work that a target has seen and could not test. No size above 0 is then complete. */
     public static final String GAP_PREFIX = "coverage gap: ";
 
+    /** Ends the {@code flakiness} of a set whose runs all passed, and did not reach one of its faults. */
+    public static final String UNREACHED_SUFFIX = " did not fire, since no run made its call";
+
     /** The number of a refused attempt. No proxy sees one, so it is inferred, and the others are numbered without it. */
     public static final String REFUSED_SUFFIX = "@0";
 

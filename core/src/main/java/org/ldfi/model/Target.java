@@ -20,6 +20,11 @@ public interface Target extends AutoCloseable {
         return run(experiment);
     }
 
+    /** As {@link #run}, for a fault set that may lack the faults that lead to one of its calls. The absence of that call then invalidates no answer. */
+    default Evidence runTentative(Experiment experiment) throws TargetException {
+        return run(experiment);
+    }
+
     /**
      * Runs {@code probe}, if this target can.
      *

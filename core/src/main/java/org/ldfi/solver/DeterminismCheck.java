@@ -96,10 +96,10 @@ public final class DeterminismCheck {
             return null;
         }
         String flakiness = Objects.requireNonNull(judgement.notes()).flakiness();
-        if (flakiness != null) {
-            return flakiness;
-        }
         Judgement first = experiments.getJudgement(row);
+        if (flakiness != null) {
+            return first.hasUnreachedFault() && judgement.hasUnreachedFault() ? null : flakiness;
+        }
         // Another search version may check more, so only a failure that it saw must repeat.
         boolean agrees = experiments.hasResult(row)
                 ? first.agreesWith(judgement)

@@ -44,6 +44,10 @@ final class ExperimentTable {
         this.faultSets = faultSets;
     }
 
+    Purpose getPurpose(int row) {
+        return PURPOSES[purposes.getByte(row)];
+    }
+
     /** Returns the row of {@code experiment}. An existing row keeps its purpose and round. */
     int internExperiment(Experiment experiment, Purpose purpose, int round) {
         int row = rows.internSequence(new int[] {
@@ -153,10 +157,7 @@ final class ExperimentTable {
     CountedExperiment getCountedExperiment(int index) {
         int row = countedRows.getInt(index);
         return new CountedExperiment(
-                getExperiment(row),
-                ExitCauses.removeFaults(getJudgement(row)),
-                PURPOSES[purposes.getByte(row)],
-                rounds.getInt(row));
+                getExperiment(row), ExitCauses.removeFaults(getJudgement(row)), getPurpose(row), rounds.getInt(row));
     }
 
     private static Judgement replaceDigest(Judgement judgement, long digest) {

@@ -26,8 +26,8 @@ final class NoteTable {
     private final AliasCheck aliases = new AliasCheck();
     private int smallestFlakySize = Integer.MAX_VALUE;
 
-    /** Records the notes of a result, if it has any. */
-    void addResult(Experiment experiment, Judgement judgement) {
+    /** Records the notes of a result, if it has any. A pack need not reach all its faults. */
+    void addResult(Experiment experiment, Purpose purpose, Judgement judgement) {
         RunNotes notes = judgement.notes();
         if (notes == null) {
             return;
@@ -43,7 +43,7 @@ final class NoteTable {
                 reasonsByService.putIfAbsent(remark.untestedService(), remark.text());
             }
         }
-        if (notes.flakiness() != null) {
+        if (notes.flakiness() != null && !(purpose == Purpose.PACK && judgement.hasUnreachedFault())) {
             addFlakySet(experiment, notes.flakiness());
         }
     }

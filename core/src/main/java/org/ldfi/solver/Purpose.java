@@ -4,7 +4,7 @@ package org.ldfi.solver;
 public enum Purpose {
     /** A candidate of at most k faults, whose outcome counts. */
     CANDIDATE,
-    /** A packed run, which only gathers lineage. */
+    /** A packed run, which only gathers lineage, or a run of the finder. It may not reach all its faults. */
     PACK,
     /** A derived set, run to compare its evidence with its derivation. */
     AUDIT,

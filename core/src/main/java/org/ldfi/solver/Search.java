@@ -132,7 +132,7 @@ public final class Search {
         int row = experiments.internExperiment(counted.experiment(), counted.purpose(), counted.round());
         boolean isConsistent = determinismCheck.checkResult(row, counted.judgement(), true);
         boolean isNew = !experiments.isCounted(row);
-        notes.addResult(counted.experiment(), counted.judgement());
+        notes.addResult(counted.experiment(), counted.purpose(), counted.judgement());
         if (isNew) {
             experiments.inheritResult(row, counted.judgement());
             tasks.chargeRow(row);
@@ -361,7 +361,7 @@ public final class Search {
             return becameFlaky ? Effect.APPLIED : Effect.IGNORED;
         }
         if (judgement.isRealTime()) {
-            notes.addResult(experiments.getExperiment(row), judgement);
+            notes.addResult(experiments.getExperiment(row), experiments.getPurpose(row), judgement);
         }
         experiments.recordResult(row, judgement, tasks.isFreshRun(taskId));
         roundCount = Math.max(roundCount, tasks.getRound(taskId));

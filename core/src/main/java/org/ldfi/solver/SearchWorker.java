@@ -80,10 +80,15 @@ public final class SearchWorker {
 
     /** Runs {@code experiment}, which may stand for a probe, on {@code target}. */
     public TargetAnswer callTarget(Experiment experiment, Target target) throws TargetException {
+        return callTarget(experiment, Purpose.CANDIDATE, target);
+    }
+
+    /** As {@link #callTarget(Experiment, Target)}, for a task with {@code purpose}. */
+    public TargetAnswer callTarget(Experiment experiment, Purpose purpose, Target target) throws TargetException {
         if (!experiment.isProbe()) {
             Evidence evidence = experiment.faults().size() > options.maxFaults()
                     ? target.runExploratory(experiment)
-                    : target.run(experiment);
+                    : purpose == Purpose.PACK ? target.runTentative(experiment) : target.run(experiment);
             return new TargetAnswer.WholeRun(evidence, target.offersProbes());
         }
         Probe probe = strategy.createProbe(experiment);

@@ -28,7 +28,7 @@ final class SeenFailures {
     List<Experiment> takeUnexplained(FindingTable findings, int completeSize) {
         for (; scannedCount < experiments.getExperimentCount(); scannedCount++) {
             if (experiments.getCountedOutcome(scannedCount) != Outcome.PASS) {
-                addFailure(experiments.getCountedExperiment(scannedCount).experiment());
+                addFailure(experiments.getCountedExperiment(scannedCount));
             }
         }
         Map<Integer, List<Experiment>> due = uncheckedBySize.headMap(completeSize, true);
@@ -43,8 +43,9 @@ final class SeenFailures {
         return unexplained;
     }
 
-    private void addFailure(Experiment run) {
-        if (isInScope.test(run)) {
+    private void addFailure(CountedExperiment counted) {
+        Experiment run = counted.experiment();
+        if (isInScope.test(run) && !counted.judgement().hasUnreachedFault()) {
             uncheckedBySize
                     .computeIfAbsent(run.faults().size(), size -> new ArrayList<>())
                     .add(run);

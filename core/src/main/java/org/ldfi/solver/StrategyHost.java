@@ -232,8 +232,16 @@ final class StrategyHost implements StrategyContext {
 
     @Override
     public void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
-        if (!requests.isEmpty()
-                && !notes.isFlaky(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults))) {
+        if (requests.isEmpty()) {
+            return;
+        }
+        Experiment experiment = new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults);
+        Judgement judgement = experiments.findJudgement(experiment);
+        if (judgement != null && judgement.hasUnreachedFault()) {
+            // It may have run as a pack, and its size now relies on it.
+            notes.addResult(experiment, Purpose.CANDIDATE, judgement);
+        }
+        if (!notes.isFlaky(experiment)) {
             conclusions.getTable().addSet(seed, requests, faults, cause, round);
         }
     }

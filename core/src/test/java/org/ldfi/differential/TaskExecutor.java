@@ -20,7 +20,7 @@ public final class TaskExecutor {
         }
         Task.Run run = (Task.Run) task;
         try (Target target = targets.get()) {
-            TargetAnswer answer = worker.callTarget(run.experiment(), target);
+            TargetAnswer answer = worker.callTarget(run.experiment(), run.purpose(), target);
             return worker.reduceAnswer(run, answer, ExperimentPrice.computePriceMs(experimentMs, answer));
         } catch (TargetException exception) {
             return SearchWorker.reduceTargetFailure(run.id(), exception.getMessage(), experimentMs);

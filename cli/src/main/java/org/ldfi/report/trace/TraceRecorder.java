@@ -29,7 +29,15 @@ public final class TraceRecorder {
 
             @Override
             public Evidence run(Experiment experiment) throws TargetException {
-                Evidence evidence = target.run(experiment);
+                return recordRun(experiment, target.run(experiment));
+            }
+
+            @Override
+            public Evidence runTentative(Experiment experiment) throws TargetException {
+                return recordRun(experiment, target.runTentative(experiment));
+            }
+
+            private Evidence recordRun(Experiment experiment, Evidence evidence) {
                 if (experiment.faults().size() == 0 || (isFresh && !Boolean.TRUE.equals(evidence.passed()))) {
                     recordEvidence(experiment, evidence);
                 }

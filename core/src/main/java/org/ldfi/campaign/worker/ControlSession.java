@@ -44,6 +44,11 @@ final class ControlSession implements Target {
     }
 
     @Override
+    public Evidence runTentative(Experiment experiment) throws TargetException {
+        return target.runTentative(experiment);
+    }
+
+    @Override
     public boolean offersProbes() {
         return target.offersProbes();
     }

@@ -143,11 +143,7 @@ public final class Finder {
                     .computeIfAbsent(experiment, unused -> new ArrayList<>())
                     .add(step);
             boolean isShrinking = step.procedure() instanceof Shrinking || step.procedure() instanceof MinimalityCheck;
-            context.requestExperiment(
-                    experiment,
-                    experiment.faults().size() > options.maxFaults() ? Purpose.PACK : Purpose.CANDIDATE,
-                    isShrinking ? PRIORITY - 1 : PRIORITY,
-                    step.round());
+            context.requestExperiment(experiment, Purpose.PACK, isShrinking ? PRIORITY - 1 : PRIORITY, step.round());
         }
     }
 

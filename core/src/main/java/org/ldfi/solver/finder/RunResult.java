@@ -14,8 +14,9 @@ import org.ldfi.solver.proto.FinderObservation;
 
 /** The result of one run. The observation is empty if the experiment had run before. */
 record RunResult(Experiment experiment, Judgement judgement, FinderObservation observation, int round) {
+    /** A subset may lack the fault that leads to the call of another. It then has the runs of a smaller set. */
     boolean hasPassed() {
-        return judgement.outcome() == Outcome.PASS;
+        return judgement.outcome() == Outcome.PASS || judgement.hasUnreachedFault();
     }
 
     Cause getCause() {
