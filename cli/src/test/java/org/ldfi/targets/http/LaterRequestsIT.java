@@ -126,23 +126,10 @@ class LaterRequestsIT extends CampaignTestBase {
         assertOutcome(judgeFaults(0, "queued_order", ONE_RUN + check, ERROR), Outcome.PASS);
     }
 
-    @Test
-    @ExpectedFailure(isIntermittent = true)
-    void aRefreshThatIsDueOnlyAfterMoreThanAWindowGetsItsFault() throws Exception {
-        Path file = writeServices(formatVerdictService("front", "aging_value") + formatService("store", "leaf", 1)
-                + "copies: 1\n" + ONE_RUN);
-        Files.writeString(file, Files.readString(file).replace("late_window_ms: 2000", "late_window_ms: 400"));
-
-        runLdfi(
-                        "run",
-                        "--services",
-                        file,
-                        "--max-faults=1",
-                        "--fault-kinds=error",
-                        "--max-duration=90s",
-                        "--output",
-                        directory.resolve("out"))
-                .assertExitCode(ExitCode.OK);
+    @ParameterizedTest
+    @CsvSource({"aging_value, PASS", "aging_value --unhandled, VIOLATION"})
+    void aRefreshGetsItsFaultAlthoughItsRequestNumberChanges(String role, Outcome expectedOutcome) throws Exception {
+        assertOutcome(judgeFaults(100, role, ONE_RUN + "settle_ms: 1", "error:store.get.refresh@1"), expectedOutcome);
     }
 
     private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {

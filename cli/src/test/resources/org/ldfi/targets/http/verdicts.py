@@ -267,12 +267,17 @@ def serve_lazy_login(request: Request) -> int:
 
 
 def serve_aging_value(request: Request) -> int:
-    """Refreshes a value that is 0.6 s old, and keeps the old one if that call fails."""
-    if time.monotonic() - state.setdefault("refresh_time", time.monotonic()) > 0.6:
+    """Refreshes a value that is 3 s old, and keeps the old one if that call fails, except with --unhandled.
+
+    Requests are quicker in every process after the first refresh.
+    """
+    marker_path = Path(os.environ["COUNT_FILE"]).with_suffix(".refreshed")
+    if time.monotonic() - state.setdefault("refresh_time", time.monotonic()) > 3:
         state["refresh_time"] = time.monotonic()
-        with suppress(OSError):
+        marker_path.touch()
+        with suppress() if "--unhandled" in sys.argv else suppress(OSError):
             call(STORE_URLS[0] + "/refresh", request.context)
-    time.sleep(0.03)
+    time.sleep(0 if marker_path.exists() else 0.03)
     call_store(request)
     return 200
 

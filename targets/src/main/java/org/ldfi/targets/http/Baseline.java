@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  * @param hasOneShape whether all runs are alike, apart from the replicas that they used
  * @param rareRunIndexes the runs that were the first to make some call and that no predecessor announces, as with the flush of a batch
  * @param callKeys the keys of the {@linkplain Observation#collectDistinctCalls distinct calls} of all runs
- * @param hasIdleRun whether one of {@code runs} followed idle time, and made a call that most others did not
+ * @param idleTime zero, or the idle time after which one of {@code runs} made a call that most others did not
  */
 record Baseline(
         List<Observation> runs,
@@ -38,7 +39,7 @@ record Baseline(
         boolean hasOneShape,
         List<Integer> rareRunIndexes,
         Set<String> callKeys,
-        boolean hasIdleRun) {
+        Duration idleTime) {
     static Baseline of(List<Observation> runs) {
         Map<SortedMap<String, String>, SortedMap<String, String>> successors = new HashMap<>();
         Map<SortedMap<String, String>, Observation> predecessors = new LinkedHashMap<>();
@@ -80,14 +81,14 @@ record Baseline(
                 runs.stream()
                         .flatMap(run -> run.collectDistinctCalls().keySet().stream())
                         .collect(Collectors.toSet()),
-                false);
+                Duration.ZERO);
     }
 
     /**
      * Returns this baseline of {@code recordedRuns} with {@code idleRun}, which is neither its first nor its last run. The calls of that
      * run make no other run rare, because the index at which a time expires varies.
      */
-    Baseline withIdleRun(List<Observation> recordedRuns, Observation idleRun) {
+    Baseline withIdleRun(List<Observation> recordedRuns, Observation idleRun, Duration newIdleTime) {
         List<Observation> allRuns = new ArrayList<>(runs);
         allRuns.add(1, idleRun);
         Set<String> allServices = new HashSet<>(calledServices);
@@ -107,7 +108,11 @@ record Baseline(
                                 recordedRuns, idleRun.collectDistinctCalls().keySet())
                         : List.of(),
                 allKeys,
-                true);
+                newIdleTime);
+    }
+
+    boolean hasIdleRun() {
+        return !idleTime.isZero();
     }
 
     private static List<Integer> listRareRunIndexes(List<Observation> runs, Set<String> idleCallKeys) {

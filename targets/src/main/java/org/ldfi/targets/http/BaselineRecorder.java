@@ -1,6 +1,7 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -115,6 +116,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
             if (!copy.isHealthy() && !lease.isExclusive()) {
                 throw new DisturbedRunException();
             }
+            CallIntervals intervals = new CallIntervals(bed.clock.getNanos());
             if (!isStateless || !copy.isHealthy()) {
                 copy.restartSystem();
             }
@@ -123,7 +125,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
             }
             bed.warmUp(trial, lease);
             CausedMessages messages = new CausedMessages();
-            List<Observation> runs = recordRuns(lease, messages);
+            List<Observation> runs = recordRuns(lease, messages, intervals);
             Observation last = runs.get(runs.size() - 1);
             Failure failure = last.failure();
             if (failure == null && bed.backgroundCommands.addCausedCounts(experiment, messages)) {
@@ -152,9 +154,11 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 List<Observation> typicalRuns = isStateless ? removeStrayRetries(runs) : runs;
                 Baseline baseline = Baseline.of(typicalRuns);
                 checkFirstRun(baseline);
-                Observation idleRun = needsIdleRun(baseline) ? recordIdleRun(lease, runs) : null;
+                Duration idleTime =
+                        Collections.max(List.of(bed.file.timing().lateWindow(), intervals.getMaxInterval()));
+                Observation idleRun = needsIdleRun(baseline) ? recordIdleRun(lease, runs, idleTime) : null;
                 if (idleRun != null) {
-                    baseline = baseline.withIdleRun(typicalRuns, idleRun);
+                    baseline = baseline.withIdleRun(typicalRuns, idleRun, idleTime);
                     runs.add(idleRun);
                 }
                 runs.forEach(bed.names::publishNames);
@@ -174,8 +178,8 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 && !bed.file.timing().lateWindow().isZero();
     }
 
-    /** Sends the request after one window of idle time. Returns that run if it passes with a call that most of {@code runs} lack. */
-    private @Nullable Observation recordIdleRun(Lease lease, List<Observation> runs)
+    /** Sends the request after {@code idleTime}. Returns that run if it passes with a call that most of {@code runs} lack. */
+    private @Nullable Observation recordIdleRun(Lease lease, List<Observation> runs, Duration idleTime)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         if (!lease.isExclusive()) {
             throw new DisturbedRunException();
@@ -186,7 +190,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         bed.warmUp(trial, lease);
         Observation idleRun = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
         if (idleRun.failure() == null) {
-            trial.awaitTime(bed.file.timing().lateWindow());
+            trial.awaitTime(idleTime);
             idleRun = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
         }
         if (idleRun.failure() != null) {
@@ -228,7 +232,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
     }
 
     /** Returns the runs up to the first that fails. */
-    private List<Observation> recordRuns(Lease lease, CausedMessages messages)
+    private List<Observation> recordRuns(Lease lease, CausedMessages messages, CallIntervals intervals)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         List<Observation> runs = new ArrayList<>();
         Set<String> strayPaths = new HashSet<>();
@@ -255,6 +259,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 continue;
             }
             runs.add(run);
+            intervals.addRun(run.collectDistinctCalls().keySet(), bed.clock.getNanos());
             if (run.failure() != null) {
                 break;
             }

@@ -18,7 +18,7 @@ import org.ldfi.targets.http.ServicesFile.Service;
 /**
  * Brings one leased copy into the state that a run of a trial starts from, and sends the requests that follow the run. Phase 0 is
  * the first request after a start, and phase n follows the n-th of the baseline's predecessors. Each further phase is one of its rare runs,
- * and the last may follow one window of idle time.
+ * and the last may follow idle time.
  */
 final class CopyDriver {
     /** How long requests may fail after a fault that closed connections. Common clients reconnect within 2 s. */
@@ -155,7 +155,7 @@ final class CopyDriver {
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         if (isIdlePhase(phase)) {
             restartInPhase(1, isWholeSystem);
-            trial.awaitTime(bed.file.timing().lateWindow());
+            trial.awaitTime(baseline.idleTime());
             return;
         }
         if (isRarePhase(phase)) {
