@@ -11,12 +11,22 @@ final class InterruptNotice implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(hook);
     }
 
+    static boolean isShuttingDown() {
+        return !tryRemoveHook(Thread.currentThread());
+    }
+
     @Override
     public void close() {
+        tryRemoveHook(hook);
+    }
+
+    /** Returns false if the process is being stopped, in which case the hooks have started. */
+    private static boolean tryRemoveHook(Thread hook) {
         try {
             Runtime.getRuntime().removeShutdownHook(hook);
-        } catch (IllegalStateException expected) {
-            // The process is being stopped, and the hook has started.
+            return true;
+        } catch (IllegalStateException e) {
+            return false;
         }
     }
 }

@@ -55,7 +55,15 @@ final class RunCommand extends Subcommand {
     public Integer call() {
         RunDeadline deadline = submissionOptions.startClock();
         outputOptions.configureReruns(deadline, UnaryOperator.identity());
-        return clusterDirectory == null ? runEmbedded(deadline) : runOnCluster(clusterDirectory, deadline);
+        try {
+            return clusterDirectory == null ? runEmbedded(deadline) : runOnCluster(clusterDirectory, deadline);
+        } catch (RuntimeException e) {
+            // A signal has stopped the services under this thread, and decides the exit code.
+            if (InterruptNotice.isShuttingDown()) {
+                return ExitCode.INCOMPLETE;
+            }
+            throw e;
+        }
     }
 
     private int runEmbedded(RunDeadline deadline) {

@@ -90,6 +90,34 @@ class LauncherIT {
         assertThat(log).content().contains("To resume, repeat the command with --output ldfi-output/example");
     }
 
+    /** The service ignores SIGTERM, so the shutdown lasts long enough for the main thread to notice it. */
+    @Test
+    void runThatIsInterruptedWhileItsServicesStartReportsNoError() throws Exception {
+        Path file = Files.writeString(
+                Files.createDirectory(directory.resolve("system")).resolve("services.yaml"), """
+                version: 1
+                warm_up_requests: 1000
+                request: {service: front, path: /}
+                services:
+                  front: {start: 'trap "" TERM; exec python3 -m http.server --bind 127.0.0.1 $PORT 2>>../requests'}
+                """);
+        Path requests = Files.createFile(directory.resolve("requests"));
+        Path log = directory.resolve("log");
+        Process process = Shell.createInCheckout(directory)
+                .createBuilder("exec ./ldfi run --services " + file)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        try {
+            await().atMost(Duration.ofMinutes(5)).until(() -> Files.size(requests) > 0 || !process.isAlive());
+        } finally {
+            process.destroy();
+        }
+
+        assertThat(process.waitFor()).as(Files.readString(log)).isEqualTo(143);
+        assertThat(log).content().doesNotContain("ldfi: ", "Exception");
+    }
+
     @Test
     void aCommandKeepsItsTextInALocaleThatIsNotInstalled() throws Exception {
         Shell.createInCheckout(directory)
