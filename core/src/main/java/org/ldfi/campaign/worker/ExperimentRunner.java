@@ -20,6 +20,7 @@ import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.ExperimentPrice;
+import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.TargetAnswer;
@@ -106,7 +107,8 @@ final class ExperimentRunner {
         lastPass = null;
         Judgement judgement;
         try {
-            judgement = judgeControl(control, callTarget(search, control, targets.acquireTarget(true), null));
+            judgement = judgeControl(
+                    control, callTarget(search, control, Purpose.CANDIDATE, targets.acquireTarget(true), null));
         } catch (LimitExceededException controlException) {
             judgement = EvidenceChecker.judgeTargetFailure(String.valueOf(controlException.getMessage()));
         }
@@ -125,7 +127,8 @@ final class ExperimentRunner {
         }
         Run run;
         try {
-            run = callTarget(search, task.experiment(), targets.acquireTarget(needsFreshTarget), control);
+            run = callTarget(
+                    search, task.experiment(), task.purpose(), targets.acquireTarget(needsFreshTarget), control);
         } catch (LimitExceededException exception) {
             return toReport(task, search.discardOversizeRun(task, exception, clock.getTimeMs() - startMs));
         }
@@ -177,10 +180,10 @@ final class ExperimentRunner {
         TargetPool.AcquiredTarget acquired = failedRun.answer() != null && failedRun.isFreshTarget()
                 ? targets.acquireSameTarget(failedRun.acquired().target())
                 : targets.acquireTarget(failedRun.answer() == null);
-        Run run = callTarget(search, control, acquired, null);
+        Run run = callTarget(search, control, Purpose.CANDIDATE, acquired, null);
         return run.answer() != null || run.isFreshTarget()
                 ? run
-                : callTarget(search, control, targets.acquireTarget(true), null);
+                : callTarget(search, control, Purpose.CANDIDATE, targets.acquireTarget(true), null);
     }
 
     /** Returns the judgement to report as the control run of an answered probe, or null if it needs a separate one. */
@@ -224,13 +227,14 @@ final class ExperimentRunner {
     private Run callTarget(
             SearchWorker search,
             Experiment experiment,
+            Purpose purpose,
             TargetPool.AcquiredTarget acquired,
             @Nullable Experiment control)
             throws TargetException {
         boolean isReusable = false;
         try {
             ControlSession session = new ControlSession(acquired.target(), control);
-            TargetAnswer answer = search.callTarget(experiment, session);
+            TargetAnswer answer = search.callTarget(experiment, purpose, session);
             Evidence evidence =
                     answer instanceof TargetAnswer.WholeRun wholeRun ? wholeRun.evidence() : session.getEvidence();
             String version = evidence == null ? null : evidence.version();
