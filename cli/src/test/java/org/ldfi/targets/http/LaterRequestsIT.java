@@ -26,6 +26,8 @@ import org.ldfi.targets.TargetSpec;
 class LaterRequestsIT extends CampaignTestBase {
     private static final String ERROR = "error:store.get.item@1";
     private static final String ONE_RUN = "repeats: 1\n";
+    private static final String ORDER_CHECK = "expect: {may_fail: true, command: 'cd $LDFI_SCRATCH_DIRECTORY;"
+            + " if test $LDFI_STATUS = 200; then test -e $LDFI_RUN_ID.sent; else test -e $LDFI_RUN_ID.queued; fi'}";
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2000})
@@ -117,13 +119,30 @@ class LaterRequestsIT extends CampaignTestBase {
         assertOutcome(judgeFaults(0, "wrong_redirect", ONE_RUN + expectation, "crash:store.0"), Outcome.VIOLATION);
     }
 
+    @ParameterizedTest
+    @CsvSource({"202 sent, PASS", "202 lost, VIOLATION", "503 sent, VIOLATION"})
+    void theNextRequestMayOnlyCompleteAnAcceptedOrder(String arguments, Outcome expectedOutcome) throws Exception {
+        assertOutcome(judgeFaults(200, "queued_order " + arguments, ONE_RUN + ORDER_CHECK, ERROR), expectedOutcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"201 sent, test -e $LDFI_RUN_ID.sent", "202 lost, true"})
+    void progressThatMayBeADefectIsAGap(String arguments, String sentCondition) throws Exception {
+        String check = ORDER_CHECK.replace("test -e $LDFI_RUN_ID.sent", sentCondition);
+
+        Judgement judgement = judgeFaults(0, "queued_order " + arguments, ONE_RUN + check, ERROR);
+
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+        assertThat(judgement.notes().remarks()).anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
+    }
+
     @Test
     @ExpectedFailure
     void aQueuedOrderThatTheNextRequestSendsIsNoFailure() throws Exception {
         String check =
                 "expect: {command: 'test $LDFI_STATUS = 200 || test -e $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID.queued'}";
 
-        assertOutcome(judgeFaults(0, "queued_order", ONE_RUN + check, ERROR), Outcome.PASS);
+        assertOutcome(judgeFaults(0, "queued_order 202 sent", ONE_RUN + check, ERROR), Outcome.PASS);
     }
 
     @ParameterizedTest

@@ -289,12 +289,16 @@ def serve_expiring_session(request: Request) -> int:
 
 
 def serve_queued_order(request: Request) -> int:
-    """Queues an order whose call has failed. The next request whose call succeeds empties the queue."""
+    """Queues an order whose call has failed, with the status in the second argument.
+
+    The next request whose call succeeds gives it the state in the third argument.
+    """
     if not call_store(request):
         (SCRATCH_DIRECTORY / f"{request.query}.queued").touch()
-        return 202
+        return int(sys.argv[2])
+    (SCRATCH_DIRECTORY / f"{request.query}.sent").touch()
     for path in SCRATCH_DIRECTORY.glob("*.queued"):
-        path.unlink()
+        path.rename(path.with_suffix("." + sys.argv[3]))
     return 200
 
 

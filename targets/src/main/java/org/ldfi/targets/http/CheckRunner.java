@@ -1,9 +1,11 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +111,41 @@ final class CheckRunner {
         return runCommand(new Check(check.copy(), faultFree, check.runId(), control, false), true) == null
                 ? failure
                 : null;
+    }
+
+    /**
+     * As {@link #runCheck}, after later requests. They may have completed what a successful response only announced, so that the state
+     * now passes with the response to no faults. Only status 202 tells that from the commit of a declined request; otherwise it is a gap.
+     */
+    @Nullable
+    Failure repeatCheck(Trial trial, Check check) throws IOException, InterruptedException {
+        Failure failure = runCheck(check);
+        Experiment faultFree = BaselineRecorder.removeFaults(check.experiment());
+        Response response = check.response();
+        Response control = faultFreeResponses.get(faultFree);
+        if (failure == null
+                || failure.result() == null
+                || control == null
+                || faultFree.equals(check.experiment())
+                || response.status() / 100 != 2
+                || (response.status() == control.status()
+                        && MessageMasks.maskBody(response.body()).equals(MessageMasks.maskBody(control.body())))
+                || runCommand(new Check(check.copy(), faultFree, check.runId(), control, false), true) != null) {
+            return failure;
+        }
+        // A check that also passes for an unused run id shows no completed work.
+        Check unusedCheck = new Check(check.copy(), faultFree, UUID.randomUUID().toString(), control, false);
+        if (response.status() != HttpURLConnection.HTTP_ACCEPTED || runCommand(unusedCheck, true) == null) {
+            trial.bed()
+                    .notices
+                    .add(
+                            RunNotes.GAP_PREFIX + "after a run of ["
+                                    + check.experiment().faults()
+                                    + "], expect.command failed once later requests had been served ("
+                                    + failure.reason()
+                                    + "), but passes with the response to a run without faults. If those requests completed its work, let the check accept that state; otherwise it is a defect");
+        }
+        return null;
     }
 
     private boolean makesCalls(Check check) throws IOException, InterruptedException {

@@ -210,7 +210,7 @@ final class PhaseRunner {
                 || bed.executor.checks.isLatestOnly(check.experiment())) {
             return null;
         }
-        Failure failure = bed.executor.checks.runCheck(check);
+        Failure failure = bed.executor.checks.repeatCheck(trial, check);
         trial.checkCurrent();
         if (failure != null) {
             bed.executor.crashRecovery.requireRestarts(lease.copy());

@@ -68,7 +68,7 @@ final class WatchGroup {
         if (bed.file.expectation().command() != null && bed.file.keepsStatePerRun()) {
             // The final requests may have committed what a run left. This repeat has the next of the doubling times,
             // so a check that fails it without faults keeps all its repeats in the window.
-            repeatChecks(bed.file.timing().lateWindow().multipliedBy(2));
+            repeatChecks(bed.file.timing().lateWindow().multipliedBy(2), true);
         }
         members.forEach(member -> results.set(member.index(), new WatchResult.Passed(member.run())));
         return results;
@@ -183,7 +183,7 @@ final class WatchGroup {
             if (elapsed.compareTo(Collections.min(
                             List.of(window, checkedTime.multipliedBy(2).plus(FIRST_CHECK_INTERVAL))))
                     >= 0) {
-                repeatChecks(checkedTime);
+                repeatChecks(checkedTime, false);
                 checkedTime = elapsed;
             }
         }
@@ -209,12 +209,15 @@ final class WatchGroup {
     }
 
     /** The checks last passed {@code checkedTime} after the runs. */
-    private void repeatChecks(Duration checkedTime)
+    private void repeatChecks(Duration checkedTime, boolean followsRequests)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Map<Integer, Failure> failuresByIndex = new HashMap<>();
         for (Member member : members) {
-            Failure failure = bed.executor.checks.mayHaveExpired(member.check().experiment(), checkedTime)
-                    ? null
+            if (bed.executor.checks.mayHaveExpired(member.check().experiment(), checkedTime)) {
+                continue;
+            }
+            Failure failure = followsRequests
+                    ? bed.executor.checks.repeatCheck(member.watch().trial(), member.check())
                     : bed.executor.checks.runCheck(member.check());
             if (failure != null) {
                 failuresByIndex.put(member.index(), failure);
