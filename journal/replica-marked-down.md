@@ -6,5 +6,4 @@
 - **Fix.** A set that takes down instances of one service also gets a `DELAYED` watch at each position of the balancers: its faults begin one window before its request.
 - **Test.** `LaterRequestsIT.aRequestAlsoArrivesOnceHealthChecksHaveNoticedTheCrash`.
 - **Cost.** Two windows for each such set and position.
-- **Open.** Sets with further faults get no such run, and a call that only such a run makes gets no faults (`aCallThatOnlyFollowsFailedHealthChecksGetsItsFault`, an expected failure).
-  That needs a delayed phase for every set with a crash, in which each repeat costs a window. It was not tried.
+- **Later.** Sets with further faults [get such a run too](bugs/fallback-after-health-check.md).

@@ -74,7 +74,6 @@ class LaterRequestsIT extends CampaignTestBase {
     }
 
     @Test
-    @ExpectedFailure
     void aCallThatOnlyFollowsFailedHealthChecksGetsItsFault() throws Exception {
         String services = formatVerdictService("front", "health_checked --fallback") + formatService("store", "leaf", 1)
                 + formatService("backup", "leaf", 1) + "copies: 1\n" + ONE_RUN;

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
@@ -60,6 +64,52 @@ class RetainedEvidenceIT extends CampaignTestBase {
         assertPass(judgeFaults(new FakeCampaignLog(), 4000, services, "error:store.get.item@1"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, error:backup.get.item@1", "true, error:backup.get.item@1", "true, crash:backup.0"})
+    void aNewProcessInjectsTheFaultOfACallThatOnlyFollowsFailedHealthChecks(boolean isStateless, String fault)
+            throws Exception {
+        Judgement judgement = judgeFallback("", "stateless: " + isStateless, "crash:store.0", fault);
+
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.VIOLATION);
+        assertThat(judgement.reason()).contains("status 500").doesNotStartWith("flaky");
+    }
+
+    @Test
+    void aHandledFaultInACallThatOnlyFollowsFailedHealthChecksPasses() throws Exception {
+        assertPass(judgeFallback("--fixed", "", "crash:store.0", "error:backup.get.item@1"));
+    }
+
+    @Test
+    void aFaultThatTheDelayedRequestMissesIsNoPass() throws Exception {
+        assertThat(judgeFallback("--twice", "", "crash:store.0", "error:backup.get.item@1")
+                        .reason())
+                .contains("did not fire");
+    }
+
+    private Judgement judgeFallback(String option, String settings, String... faults)
+            throws IOException, TargetException {
+        String services = formatFront("health_fallback " + option)
+                + formatService("store", "leaf", 1)
+                + formatService("backup", "leaf", 1);
+        return judgeFaults(new FakeCampaignLog(), 2000, services + settings, faults);
+    }
+
+    /** The log drops equal texts. A second restart after the verdict would retract it. */
+    @Test
+    void workersThatDiscoverOneRareCallIndependentlyLogEqualRestarts() throws Exception {
+        String services = formatVerdictService("front", "rare_second_call")
+                + formatService("store", "leaf", 1).replace("replicas:", "routes: ['/item/*'], replicas:");
+        List<List<String>> restartsByWorker = new ArrayList<>();
+        for (FakeCampaignLog log : List.of(new FakeCampaignLog(), new FakeCampaignLog())) {
+            judgeFaults(log, 0, services + "repeats: 2", "error:store.get.item._@1");
+            restartsByWorker.add(log.listDiscoveries(0).stream()
+                    .filter(text -> text.contains(Discovery.Invalidation.class.getSimpleName()))
+                    .toList());
+        }
+
+        assertThat(restartsByWorker.get(0)).isNotEmpty().isEqualTo(restartsByWorker.get(1));
+    }
+
     private static void assertPass(Judgement judgement) {
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
         assertThat(judgement.notes().remarks())
@@ -72,7 +122,8 @@ class RetainedEvidenceIT extends CampaignTestBase {
 
     private Judgement judgeFaults(FakeCampaignLog log, int windowMs, String services, String... faults)
             throws IOException, TargetException {
-        String text = Files.readString(writeServices(services + "\ncopies: 1\nrepeats: 1"))
+        String text = Files.readString(
+                        writeServices(services + "\ncopies: 1" + (services.contains("repeats:") ? "" : "\nrepeats: 1")))
                 .replace("late_window_ms: 2000", "late_window_ms: " + windowMs);
         Experiment experiment = HttpTargetTestBase.createExperiment(faults);
         try (TargetFactory factory = new TargetSpec.HttpServices(

@@ -1,5 +1,6 @@
 """Services whose failures or calls show in only one kind of run. Usage: as systems.py."""
 import os
+import socket
 import sys
 import threading
 import time
@@ -56,4 +57,34 @@ def serve_file_cache(request: Request) -> int:
     return 200 if cache_path.exists() else 500
 
 
+def serve_health_fallback(request: Request) -> int:
+    """Calls the backup only while the store has been down for a second; with `--twice`, in two requests in all."""
+    if not is_store_down():
+        call_store(request)
+        return 200
+    with (PERSISTENT_DIRECTORY / "fallbacks").open("a") as log:
+        if "--twice" in sys.argv and log.tell() >= 2:
+            return 200
+        log.write("\n")
+    with suppress(OSError):
+        if call(os.environ["BACKUP_URL"] + "/item", request.context) == 200:
+            return 200
+    return 200 if "--fixed" in sys.argv else 500
+
+
+def is_store_down() -> bool:
+    host, port = os.environ["STORE_0_ADDRESS"].split(":")
+    with suppress(OSError), socket.create_connection((host, int(port))):
+        state["up_time"] = time.monotonic()
+    return time.monotonic() - state.setdefault("up_time", time.monotonic()) > 1
+
+
+def check_health() -> None:
+    while True:
+        is_store_down()
+        time.sleep(0.1)
+
+
+if "health_fallback" in sys.argv:
+    threading.Thread(target=check_health, daemon=True).start()
 server.serve_forever()

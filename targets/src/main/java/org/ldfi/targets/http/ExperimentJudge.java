@@ -196,6 +196,7 @@ final class ExperimentJudge {
         Reach reach = collectReach(trial.experiment(), runs, baseline, trial.knowledge().routing);
         trial.knowledge().addReach(trial.experiment(), reach);
         Set<Fault> points = new TreeSet<>(reach.points());
+        points.addAll(lateWork.delayedRuns.getCoverage(trial.experiment()).points());
         points.removeAll(EvidenceBuilder.collectPoints(trial.experiment(), shownRun));
         return List.copyOf(points);
     }
@@ -222,6 +223,9 @@ final class ExperimentJudge {
             }
             return new Decision(decision.sample(), fault + " did not fire, since no run made its call");
         }
+        if (decision.isPass() && bed.file.isStateless()) {
+            watchSubsets(trial, baseline);
+        }
         // Late work also makes a set look flaky, when it meets the next runs.
         LateWorkWatch.LateFailure late = decision.isPass() || decision.flakiness() != null
                 ? lateWork.watchPasses(trial, baseline, runs.samples())
@@ -229,6 +233,11 @@ final class ExperimentJudge {
         if (late != null && (decision.isPass() || late.decision().flakiness() == null)) {
             bed.interference.addAnswer(trial.knowledge(), trial.experiment(), late.decision(), late.watch());
             return late.decision();
+        }
+        for (Fault fault : runs.unfiredFaults()) {
+            if (lateWork.delayedRuns.hasMissedFault(trial.experiment(), fault)) {
+                return new Decision(decision.sample(), fault + " did not fire, since no delayed request made its call");
+            }
         }
         bed.interference.addAnswer(trial.knowledge(), trial.experiment(), decision, null);
         return new FailedResponseWatch(bed, lateWork, trial, baseline).refineDecision(decision);
@@ -254,14 +263,8 @@ final class ExperimentJudge {
      */
     private boolean isUnreachable(Trial trial, Fault fault) throws TargetException, IOException, InterruptedException {
         FaultSet otherFaults = trial.experiment().faults().without(fault);
-        Experiment subset = trial.deriveExperiment(otherFaults);
-        if (!bed.settleTimes.hasPassed(subset)) {
-            // The call may be late work that only another worker has seen.
-            judgeExperiment(subset, true);
-            trial.checkCurrent();
-            if (!bed.settleTimes.hasPassed(subset)) {
-                return false;
-            }
+        if (!watchSubset(trial, otherFaults)) {
+            return false;
         }
         Reach reach = findReach(trial, otherFaults);
         if (isRefusal(fault) && trial.knowledge().routing.isRandomFallback(fault.getRealService())) {
@@ -283,14 +286,52 @@ final class ExperimentJudge {
                         subsets.stream().map(faults -> faults.with(other)).toList()));
         for (FaultSet faults : subsets) {
             reach = findReach(trial, faults);
-            // A status or a cut can be injected with more parameters than are offered.
-            if (reach != null
-                    && reach.points().stream()
-                            .anyMatch(point -> point.getLocation().equals(fault.getLocation()))) {
+            if (reach != null && containsLocation(reach.points(), fault)) {
+                return true;
+            }
+        }
+        for (FaultSet faults : subsets) {
+            if (DelayedRuns.hasInstanceFault(faults)
+                    && watchSubset(trial, faults)
+                    && containsLocation(
+                            lateWork.delayedRuns
+                                    .getCoverage(trial.deriveExperiment(faults))
+                                    .points(),
+                            fault)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** A status or a cut can be injected with more parameters than are offered. */
+    private static boolean containsLocation(Set<Fault> points, Fault fault) {
+        return points.stream().anyMatch(point -> point.getLocation().equals(fault.getLocation()));
+    }
+
+    /** A refusal leaves no record, so only the set without it shows whether a delayed request calls its service. */
+    private void watchSubsets(Trial trial, Baseline baseline)
+            throws TargetException, IOException, InterruptedException {
+        FaultSet faults = trial.experiment().faults();
+        for (Fault fault : faults.faults()) {
+            if (isRefusal(fault)
+                    && !bed.file.timing().lateWindow().isZero()
+                    && !baseline.calledServices().contains(fault.getRealService())
+                    && DelayedRuns.hasInstanceFault(faults.without(fault))) {
+                watchSubset(trial, faults.without(fault));
+            }
+        }
+    }
+
+    /** Returns whether {@code faults} pass in this process. So far only another worker may have seen their late work and their delayed request. */
+    private boolean watchSubset(Trial trial, FaultSet faults)
+            throws TargetException, IOException, InterruptedException {
+        Experiment subset = trial.deriveExperiment(faults);
+        if (!bed.settleTimes.hasPassed(subset)) {
+            judgeExperiment(subset, true);
+            trial.checkCurrent();
+        }
+        return bed.settleTimes.hasPassed(subset);
     }
 
     /** Returns what the request of {@code trial} reaches under {@code faults}, which run if necessary; null if they do not pass. */

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,16 @@ final class Invalidations {
 
     /** The caller must have published what the next search needs to know. */
     synchronized void invalidateAnswers(String newReason) {
-        discoveries.publishDiscovery(new Discovery.Invalidation(UUID.randomUUID(), newReason));
+        publishInvalidation(UUID.randomUUID(), newReason);
+    }
+
+    /** As {@link #invalidateAnswers}, for a discovery that is permanent. Processes that make it independently restart the search once. */
+    synchronized void invalidateAnswersOnce(String newReason) {
+        publishInvalidation(UUID.nameUUIDFromBytes(newReason.getBytes(StandardCharsets.UTF_8)), newReason);
+    }
+
+    private void publishInvalidation(UUID id, String newReason) {
+        discoveries.publishDiscovery(new Discovery.Invalidation(id, newReason));
         adoptInvalidation(newReason);
     }
 

@@ -44,6 +44,8 @@ final class LateWorkWatch {
 
     private static final String INTERMITTENT_FAILURE = "it failed in only some of its waits for late work";
 
+    final DelayedRuns delayedRuns = new DelayedRuns();
+
     private final TestBed bed;
     private final WatchQueue queue;
 
@@ -119,14 +121,18 @@ final class LateWorkWatch {
                 watches.apply(RunMode.JUDGED)
                         .flatMap(watch -> Collections.nCopies(runCount, watch).stream())
                         .toList());
-        if ((late == null || late.decision().flakiness() != null)
-                && (isFirstHolder || bed.settleTimes.needsHold(trial.experiment()))) {
-            Stream<RunMode> modes = isFirstHolder && hasOnlyInstanceFaults(trial)
-                    ? Stream.of(RunMode.HELD, RunMode.DELAYED)
-                    : Stream.of(RunMode.HELD);
+        List<RunMode> modes = new ArrayList<>();
+        if (isFirstHolder || bed.settleTimes.needsHold(trial.experiment())) {
+            modes.add(RunMode.HELD);
+        }
+        if (needsDelayedRequest(trial.experiment(), isFirstHolder)) {
+            modes.add(RunMode.DELAYED);
+        }
+        if ((late == null || late.decision().flakiness() != null) && !modes.isEmpty()) {
             LateFailure held = performWatches(
                     trial,
-                    modes.flatMap(mode -> watches.apply(mode).limit(baseline.isUniform(true) ? 1 : Long.MAX_VALUE))
+                    modes.stream()
+                            .flatMap(mode -> watches.apply(mode).limit(baseline.isUniform(true) ? 1 : Long.MAX_VALUE))
                             .toList());
             if (held != null
                     && held.watch().mode() == RunMode.DELAYED
@@ -158,6 +164,19 @@ final class LateWorkWatch {
         return isWholeInstances || holder.equals(trial.experiment());
     }
 
+    /**
+     * Returns whether health checks may notice a fault of {@code experiment}. Their results are state, so in a system that is declared stateless
+     * only the first holder needs that, and the supersets of a set whose delayed request made other calls.
+     */
+    private boolean needsDelayedRequest(Experiment experiment, boolean isFirstHolder) {
+        return DelayedRuns.hasInstanceFault(experiment.faults())
+                && (isFirstHolder
+                        || !bed.file.isStateless()
+                        || experiment.faults().faults().stream()
+                                .map(fault -> delayedRuns.getCoverage(ExperimentJudge.removeFault(experiment, fault)))
+                                .anyMatch(coverage -> !coverage.points().isEmpty()));
+    }
+
     private static boolean hasOnlyInstanceFaults(Trial trial) {
         return trial.experiment().faults().faults().stream()
                 .noneMatch(fault -> fault.kind().isOnAttempt());
@@ -186,6 +205,7 @@ final class LateWorkWatch {
         List<Sample> failures = new ArrayList<>();
         int requiredPassCount = 1;
         boolean hasFailed = false;
+        boolean hasNewPoint = false;
         int spareDeviationCount = watch.trial()
                         .knowledge()
                         .sampledCalls
@@ -210,7 +230,10 @@ final class LateWorkWatch {
                 if (!failures.isEmpty()) {
                     return new Decision(failures.get(0), INTERMITTENT_FAILURE);
                 }
-                if (--requiredPassCount == 0) {
+                if (watch.mode() == RunMode.DELAYED && delayedRuns.addRun(watch, passed.run()) && !hasNewPoint) {
+                    // One repeat shows whether the point recurs.
+                    hasNewPoint = true;
+                } else if (--requiredPassCount == 0) {
                     return null;
                 }
             } else if (result instanceof WatchResult.Suspected suspected) {

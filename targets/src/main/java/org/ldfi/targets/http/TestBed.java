@@ -253,7 +253,7 @@ final class TestBed implements AutoCloseable {
                 discoveries.publishDiscovery(new Discovery.OccasionalInstance(call.instance()));
                 if (occasionalInstances.add(call.instance())
                         && !baseline.calledServices().contains(call.getService())) {
-                    invalidations.invalidateAnswers(
+                    invalidations.invalidateAnswersOnce(
                             "only some later requests call " + call.instance() + ", which now gets faults too");
                 }
                 notices.add(
@@ -272,7 +272,7 @@ final class TestBed implements AutoCloseable {
         if (!hasRareCall) {
             hasRareCall = true;
             discoveries.publishDiscovery(new Discovery.RareCall());
-            invalidations.invalidateAnswers("only some later requests may make the call " + callName);
+            invalidations.invalidateAnswersOnce("only some later requests may make the call " + callName);
         }
         trial.checkCurrent();
     }
@@ -304,7 +304,7 @@ final class TestBed implements AutoCloseable {
             discoveries.publishDiscovery(new Discovery.SingleCopy());
             reportSharedState();
             failures.explainByInterference();
-            invalidations.invalidateAnswers(
+            invalidations.invalidateAnswersOnce(
                     "the copies of the services disturbed each other, as if they shared state; only one runs from now on");
         }
     }

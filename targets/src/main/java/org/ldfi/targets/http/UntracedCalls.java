@@ -164,7 +164,7 @@ final class UntracedCalls {
 
     private void withdrawFailures(String name) {
         failures.explainByBackgroundCall(name);
-        invalidations.invalidateAnswers("the call " + name + " proved to be background traffic");
+        invalidations.invalidateAnswersOnce("the call " + name + " proved to be background traffic");
     }
 
     private synchronized void addBackgroundCall(String name) {

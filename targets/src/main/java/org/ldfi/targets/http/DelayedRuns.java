@@ -1,0 +1,74 @@
+package org.ldfi.targets.http;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+
+/** What the passing runs with a delayed request have reached beyond the other runs, such as a fallback for an instance that is marked down. Thread-safe. */
+final class DelayedRuns {
+    private final Map<Experiment, Coverage> coverageByExperiment = new ConcurrentHashMap<>();
+
+    /**
+     * The delayed runs of one experiment.
+     *
+     * @param version grows when the trials of the experiment become outdated
+     * @param points the injection points that they reached, and the other passes of their phase did not
+     * @param recurringPoints those that two of them reached, which rules out a stray retry
+     */
+    record Coverage(int version, Set<Fault> points, Set<Fault> recurringPoints, Set<Fault> firedFaults) {
+        Coverage(int version) {
+            this(version, ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
+        }
+    }
+
+    /** Returns whether one of {@code faults} can begin before the request, so that a health check notices it. */
+    static boolean hasInstanceFault(FaultSet faults) {
+        return faults.faults().stream().anyMatch(fault -> !fault.kind().isOnAttempt());
+    }
+
+    /** Records the passing {@code run} of {@code watch}, and returns whether it has reached a point for the first time. */
+    boolean addRun(Watch watch, Observation run) {
+        Trial trial = watch.trial();
+        Experiment experiment = trial.experiment();
+        int version = trial.knowledge().version + trial.settleVersion();
+        Coverage coverage = coverageByExperiment.merge(
+                experiment, new Coverage(version), (old, empty) -> old.version() < version ? empty : old);
+        if (coverage.version() > version) {
+            return false;
+        }
+        // The commands that precede the request are not its calls.
+        List<String> earlierPaths = run.streamCalls()
+                .filter(call -> call.startNanos()
+                        < trial.bed().file.timing().lateWindow().toNanos())
+                .map(Call::path)
+                .toList();
+        Set<Fault> points = new HashSet<>(EvidenceBuilder.collectPoints(experiment, run));
+        points.removeIf(point -> earlierPaths.contains(point.getLocation()));
+        watch.passes().forEach(pass -> points.removeAll(EvidenceBuilder.collectPoints(experiment, pass)));
+        coverage.firedFaults().addAll(run.firedFaults().faults());
+        for (Fault point : points) {
+            if (!coverage.points().add(point)) {
+                coverage.recurringPoints().add(point);
+            }
+        }
+        return !coverage.recurringPoints().containsAll(points);
+    }
+
+    Coverage getCoverage(Experiment experiment) {
+        return coverageByExperiment.getOrDefault(experiment, new Coverage(0));
+    }
+
+    /** Returns whether no delayed run of {@code experiment} fired {@code fault}, although those without that fault reach it. */
+    boolean hasMissedFault(Experiment experiment, Fault fault) {
+        return !ExperimentJudge.isRefusal(fault)
+                && getCoverage(ExperimentJudge.removeFault(experiment, fault))
+                        .recurringPoints()
+                        .contains(fault)
+                && !getCoverage(experiment).firedFaults().contains(fault);
+    }
+}
