@@ -140,8 +140,10 @@ final class TraceDrafter {
     /** Adds the callee that only {@code span} shows. */
     private void addUntracedCall(TraceSpan span) {
         String store = span.findTag(STORE_KEYS);
-        String peer = getPeerName(
-                span.findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname"));
+        String peerTag =
+                span.findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname");
+        String url = span.findTag("url.full", "http.url");
+        String peer = getPeerName(peerTag.isEmpty() && url.matches("(?s)\\w+://.*") ? url : peerTag);
         if (peer.isEmpty() && EMBEDDED_DATABASES.contains(store)) {
             return;
         }

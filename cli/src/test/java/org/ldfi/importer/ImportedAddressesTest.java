@@ -84,6 +84,16 @@ class ImportedAddressesTest {
                 .doesNotContain("hunter2");
     }
 
+    @ParameterizedTest
+    @CsvSource({"http.url", "url.full"})
+    void calleeThatOnlyAUrlNamesBecomesAService(String key) throws IOException {
+        assertThat(importText("""
+                [{"traceId": "000000000000000a", "id": "000000000000000a", "kind": "SERVER", "localEndpoint": {"serviceName": "web"}},
+                 {"traceId": "000000000000000a", "id": "000000000000000b", "parentId": "000000000000000a", "kind": "CLIENT",
+                  "localEndpoint": {"serviceName": "web"}, "tags": {"%s": "https://user:hunter2@payments:8443/charges?key=hunter2"}}]
+                """.formatted(key))).contains("\n  payments:\n").doesNotContain("hunter2");
+    }
+
     /** Returns all that the import writes and prints. */
     private String importText(String text) throws IOException {
         Importer.Result result = Importer.importFile(

@@ -211,6 +211,22 @@ class CallNamesIT extends HttpTargetTestBase {
 
     @Test
     @ExpectedFailure
+    void aQueryValueWithAVaryingNumberOfSlashesIsMasked() throws Exception {
+        AtomicInteger callCount = new AtomicInteger();
+        services.addService("entry", "", call -> {
+            int number = callCount.incrementAndGet();
+            return services.forwardCall(call, "a/x?checksum=" + "Zm9v/".repeat(number % 3) + number);
+        });
+        services.addService("a", "", call -> 200);
+
+        Evidence evidence = runExperiment(createFactory());
+
+        assertThat(listErrorFaults(evidence)).containsExactly("error:a.post.x.checksum=_@1");
+        assertThat(evidence.notes().remarks()).noneMatch(CallNamesIT::isGap);
+    }
+
+    @Test
+    @ExpectedFailure
     void theNameOfACallDoesNotConfirmAGuessOfItsCredential() throws Exception {
         services.addService("entry", "", call -> services.forwardCall(call, "a/x?cvv=123"));
         services.addService("a", "", call -> 200);

@@ -37,7 +37,13 @@ public final class ProcessTree implements AutoCloseable {
             read -r pid || exit
             is_closing= level= members=
             list_pids() { grep -lsE "$1" /proc/[0-9]*/"$2" | cut -d / -f 3; }
+            read_start_time() { read -r stat <"/proc/$pid/stat" && set -- ${stat##*) } && start_time=${20}; }
+            start_time=
+            read_start_time
+            own_start_time=$start_time
             kill_tree() {
+              read_start_time
+              [ "$start_time" = "$own_start_time" ] || pid=reused
               [ "$is_closing" ] || level=$(list_pids "\\) . [0-9]+ [0-9]+ $pid [^)]*$" stat; list_pids "$0=" environ)
               while [ "$level" ]; do
                 members="$members $level"

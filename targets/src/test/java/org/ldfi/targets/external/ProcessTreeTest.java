@@ -2,11 +2,13 @@ package org.ldfi.targets.external;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +16,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class ProcessTreeTest {
+    private static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
     @TempDir
     Path directory;
 
@@ -21,6 +26,48 @@ class ProcessTreeTest {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         try (ProcessTree tree = ProcessTree.start(new ProcessBuilder("sh", "-c", arguments[0]).inheritIO())) {
             tree.getProcess().waitFor();
+            Thread.sleep(Long.MAX_VALUE);
+        }
+    }
+
+    /** In a pid namespace of its own, the script can choose the next pid. */
+    @Test
+    void aSessionThatReusesThePidSurvivesTheKillOfTheJvm() throws Exception {
+        String unshare = "unshare --map-root-user --pid --kill-child --mount-proc ";
+        assumeTrue(new ProcessBuilder("sh", "-c", unshare + "sh -c 'echo 9 >/proc/sys/kernel/ns_last_pid'")
+                        .start()
+                        .waitFor()
+                == 0);
+        Files.writeString(directory.resolve("reuse.sh"), """
+                "$@" 'setsid --fork sh -c "echo \\$\\$ >daemon; exec sleep 600"; sleep 1; echo $$ >leader' & jvm=$!
+                until [ -s daemon ] && [ -s leader ] && [ ! -e "/proc/$(cat leader)" ]; do sleep 0.1; done
+                leader=$(cat leader)
+                until [ "$!" = "$leader" ]; do echo $((leader - 1)) >/proc/sys/kernel/ns_last_pid; setsid sleep 600 & done
+                until grep -q ^sleep "/proc/$leader/cmdline"; do sleep 0.1; done
+                kill -s KILL $jvm
+                while grep -qs . "/proc/$(cat daemon)/cmdline"; do sleep 0.1; done
+                kill -s TERM $leader
+                wait $leader
+                """);
+
+        Process script = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "exec " + unshare + "sh reuse.sh \"$@\"",
+                        "sh",
+                        JAVA,
+                        "-XX:-UsePerfData",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ProcessTreeTest.class.getName())
+                .directory(directory.toFile())
+                .start();
+        try {
+            assertThat(script.waitFor())
+                    .as("128 + the signal that ended the unrelated session")
+                    .isEqualTo(143);
+        } finally {
+            script.destroyForcibly();
         }
     }
 
@@ -50,7 +97,7 @@ class ProcessTreeTest {
     private static void assertEndsWithJvm(String wrapper, String groupPrefix) throws Exception {
         Process jvm = new ProcessBuilder(
                         "setsid",
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        JAVA,
                         "-cp",
                         System.getProperty("java.class.path"),
                         ProcessTreeTest.class.getName(),
