@@ -24,6 +24,7 @@ import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.proto.StoreHeader;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.VersionedJson;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -100,7 +101,7 @@ class StoredCoordinatorIT {
             assertThat(resultFile).hasContent(result.toString());
 
             // A smaller --max-experiments ended the campaign before, with the same findings.
-            Files.writeString(resultFile, result.put("experiment_count", 29).toString());
+            VersionedJson.writeDocument(resultFile, result.put("experiment_count", 29));
             runOnCluster("export", 4, "--output", output).assertExitCode(ExitCode.FINDINGS);
             assertThat(CampaignDirectory.open(output).readResult().experimentCount())
                     .isEqualTo(30);

@@ -45,6 +45,7 @@ public final class CampaignDirectory {
     private volatile @Nullable CampaignManifest manifest;
 
     private volatile @Nullable FailingSetDiagram failingSets;
+    private volatile @Nullable CampaignResult crossCheckedResult;
 
     private CampaignDirectory(Path path) {
         this.path = path;
@@ -86,14 +87,12 @@ public final class CampaignDirectory {
 
     public CampaignResult readResult() {
         checkHasResult();
-        CampaignResult result = VersionedJson.readDocument(path.resolve(RESULT_FILE), CampaignResult.class);
-        // The documents of releases before 0.4.0 have no checksum.
-        int maxFaults = readManifest().options().maxFaults();
-        if (result.maxFaults() != maxFaults) {
-            throw new InputException(path.resolve(RESULT_FILE) + ": the file is damaged: max_faults is "
-                    + result.maxFaults() + ", but " + MANIFEST_FILE + " has " + maxFaults);
-        }
-        return result;
+        return VersionedJson.readDocument(path.resolve(RESULT_FILE), CampaignResult.class, result -> {
+            if (!result.equals(crossCheckedResult)) {
+                new ResultCrossCheck(this, result).verifyResult();
+                crossCheckedResult = result;
+            }
+        });
     }
 
     /** Returns the finding with {@code id}, or the only one whose id starts with it. */

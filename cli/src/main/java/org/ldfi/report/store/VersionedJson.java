@@ -48,6 +48,11 @@ public final class VersionedJson {
     }
 
     public static <T> T readDocument(Path file, Class<T> type) {
+        return readDocument(file, type, value -> {});
+    }
+
+    /** Passes a document without a checksum to {@code fallbackCheck}. */
+    static <T> T readDocument(Path file, Class<T> type, Consumer<T> fallbackCheck) {
         try {
             JsonNode document = StoreJson.MAPPER.readTree(Files.readAllBytes(file));
             checkVersion(file, document.path(VERSION_KEY).asInt(0));
@@ -56,7 +61,11 @@ public final class VersionedJson {
                 throw new InputException(file + ": the file is damaged: its content does not match its " + CHECKSUM_KEY
                         + "; restore it, or delete it and repeat the 'ldfi run' command");
             }
-            return StoreJson.MAPPER.treeToValue(document, type);
+            T value = StoreJson.MAPPER.treeToValue(document, type);
+            if (checksum == null) {
+                fallbackCheck.accept(value);
+            }
+            return value;
         } catch (IOException | JacksonException e) {
             throw createReadError(file, e);
         }

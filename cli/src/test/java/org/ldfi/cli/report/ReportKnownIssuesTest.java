@@ -26,21 +26,12 @@ class ReportKnownIssuesTest {
     }
 
     @Test
-    void changedSizeInAResultOfAnEarlierFormatIsRefused() throws IOException {
-        assertChangeIsRefused("(\"(max_faults|complete_up_to)\":) 2", "$1 3");
-    }
-
-    @Test
     @ExpectedFailure
-    void changedReasonInAResultOfAnEarlierFormatIsRefused() throws IOException {
-        assertChangeIsRefused("charges is 2", "charges is 3");
-    }
-
-    private void assertChangeIsRefused(String regex, String replacement) throws IOException {
+    void changedDurationInAResultOfAnEarlierFormatIsRefused() throws IOException {
         Path output = campaigns.root().resolve("out");
         TestCluster.copyTree(Path.of("cli/src/test/resources/org/ldfi/cli/campaign-v3"), output);
         Path result = output.resolve("result.json");
-        Files.writeString(result, Files.readString(result).replaceAll(regex, replacement));
+        Files.writeString(result, Files.readString(result).replace("\"duration_ms\": 727", "\"duration_ms\": 627"));
 
         CommandResult.runLdfi("report", output).assertRefused("damaged");
     }

@@ -22,7 +22,7 @@ import org.ldfi.model.InputException;
  *
  * <p>After the signature, each record is its length, the checksum of its payload, the checksum of those two and of its
  * own file offset, and the payload. A record is synced before the next is written, so only the last can be torn: an
- * invalid record that a valid one follows is corruption. After each sync an empty record is written, which the next
+ * invalid record that anything follows is corruption. After each sync an empty record is written, which the next
  * record overwrites, so corruption of the last payload is detected too, also after a kill. A {@link SyncMark} shows
  * damage that reaches the end of the file.
  */
@@ -129,7 +129,9 @@ final class LogFile implements Closeable {
         while (endOffset < fileSize) {
             ByteString payload = readRecord(endOffset, fileSize);
             if (payload == null) {
-                if (endOffset < syncedOffset || hasHeaderAfter(endOffset, fileSize)) {
+                if (endOffset < syncedOffset
+                        || hasBytesAfter(endOffset, fileSize)
+                        || hasHeaderAfter(endOffset, fileSize)) {
                     throw createCorruptionError(path, endOffset);
                 }
                 channel.truncate(endOffset).force(true);
@@ -159,6 +161,15 @@ final class LogFile implements Closeable {
         return Checksums.computeChecksum(payload.duplicate()) == header.getInt(4)
                 ? UnsafeByteOperations.unsafeWrap(payload)
                 : null;
+    }
+
+    /** Returns whether the record at {@code offset} has a valid header, by which it ends before the file does. */
+    private boolean hasBytesAfter(long offset, long fileSize) throws IOException {
+        if (fileSize - offset < HEADER_BYTES) {
+            return false;
+        }
+        ByteBuffer header = readBytes(offset, HEADER_BYTES);
+        return isValidHeader(header, 0, offset) && header.getInt(0) < fileSize - offset - HEADER_BYTES;
     }
 
     private boolean hasHeaderAfter(long offset, long fileSize) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,6 +95,20 @@ class LogFileTest {
                 assertThatThrownBy(this::readLog).isInstanceOf(InputException.class);
                 assertThat(getPath()).hasBinaryContent(damaged);
             }
+        }
+    }
+
+    /** Releases before 0.4.0 wrote no sync mark. */
+    @Test
+    void zerosFromAPayloadToTheEndAreReportedWithoutASyncMark() throws IOException {
+        byte[] bytes = writeLog();
+        for (String payload : PAYLOADS) {
+            int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(payload);
+            byte[] damaged = Arrays.copyOf(Arrays.copyOf(bytes, offset), bytes.length);
+            writeUnsyncedLog(damaged);
+
+            assertThatThrownBy(this::readLog).hasMessageContaining("corrupt");
+            assertThat(getPath()).hasBinaryContent(damaged);
         }
     }
 
