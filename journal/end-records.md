@@ -23,7 +23,8 @@ They have no end records. `ForeignReplay` applies their verdicts and stops, and 
 as a finding. In 100 simulated logs and on the fixtures of the three releases, that gives the acknowledged verdicts, finding ids, complete sizes and
 experiment counts. What needs the old solver cannot be restored:
 
-- Lineage, predicted failing sets and round numbers. `export` therefore searches a mesh with a verdict again, refuses the verdict of a registered
+- Round numbers and, [except after a whole-run search](bugs/upgrade-after-kill-loses-lineage.md), lineage and failing sets.
+  `export` therefore searches a mesh with a verdict again, refuses the verdict of a registered
   target until it is resumed, and writes any other end without `complete_up_to`.
 - A cause that the inferred search refined. A campaign with such findings is searched again.
 - A finding that came from failed attempts, which do not name their experiment, and an end by mixed versions, a worker's limit or repeated exceptions.

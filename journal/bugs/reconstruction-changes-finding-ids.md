@@ -3,6 +3,6 @@
 - **Found by:** an independent model tester.
 - **Symptom:** After an upgrade of killed coordinators, four findings became three, with other ids.
 - **Cause:** The log holds the traced causes, and the search grouped by those of its model.
-- **Fix:** A campaign of 0.3.0 with probes and findings counts as running, unless the replayed entries show structured evidence.
+- **Fix:** A campaign of 0.3.0 with probes and findings counts as running, unless its history shows structured evidence.
 - **Test:** `EndRecordTest.aVerdictWithFindingsOfTheInferredSearchIsSearchedAgain`.
-- **Cost:** Its verdict and findings return only after a new search. That also holds for a guarded search with probes whose profile is not among those entries.
+- **Cost:** Its verdict and findings return only after a new search.

@@ -10,3 +10,5 @@ fixed: see `one-machine-confirms-own-exit`, `one-worker-confirms-own-exit`, `war
   Waiting for a second member would let one stale machine of two block every verdict. The coordinators get the same kinds of report for a broken worker
   (`CampaignKnownIssuesTest`) as for a real defect (`ConfirmationTest.aWorkerConfirmsItsOwnFailuresIfNoOtherCanRunTheTarget`), so no rule passes both.
 - Machines with one host name are told apart on Linux; see `machines-share-a-host-name`.
+- A run without faults after the failure does not tell the two apart either: that is the control run, which every failure already has. It shows each breakage
+  that it reaches, also on the only worker; see `control-run-in-older-instance` for one case in which it did not.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The first byte of a lineage delta, which separates a strategy's deltas from a switch to another strategy. */
-final class DeltaEnvelope {
+public final class DeltaEnvelope {
     /** The delta that switches to a mode is one byte: 1 plus its index here. */
     private static final List<SearchOptions.Mode> SWITCH_MODES =
             List.of(SearchOptions.Mode.WHOLE_RUN, SearchOptions.Mode.INFERRED, SearchOptions.Mode.GUARDED);
@@ -25,7 +25,7 @@ final class DeltaEnvelope {
         return delta.substring(STRATEGY_TAG.size());
     }
 
-    static ByteString encodeSwitch(SearchOptions.Mode mode) {
+    public static ByteString encodeSwitch(SearchOptions.Mode mode) {
         return ByteString.copyFrom(new byte[] {(byte) (1 + SWITCH_MODES.indexOf(mode))});
     }
 

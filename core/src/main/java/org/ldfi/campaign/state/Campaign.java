@@ -188,6 +188,7 @@ public final class Campaign {
 
     /** Prepares a running campaign for the commands of the search version of {@code step}. */
     void followSearchVersion(Step step) {
+        record.setHasTracedCauses(step.formatVersion() == 1);
         if (step.searchVersion() == getHistoryVersion()) {
             return;
         }

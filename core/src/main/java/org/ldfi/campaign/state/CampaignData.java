@@ -18,6 +18,7 @@ import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.FailingSetCodec;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.TargetProfile;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.proto.CountedExperimentMessage;
 import org.ldfi.solver.proto.ExperimentMessage;
@@ -148,11 +149,24 @@ final class CampaignData {
 
     /** Streams the judgement of each run in the history. */
     Stream<Judgement> streamJudgements() {
+        return streamRuns()
+                .map(result -> SolverCodec.decodeJudgement(result.getRan().getJudgement()));
+    }
+
+    /** Returns whether the history holds the profile of a target with structured evidence. */
+    boolean hasStructuredEvidence() {
+        return streamRuns()
+                .anyMatch(result -> result.getRan()
+                        .getProfile()
+                        .getEvidenceKind()
+                        .equals(TargetProfile.EvidenceKind.STRUCTURED.name()));
+    }
+
+    private Stream<TaskResultMessage> streamRuns() {
         return history.streamItems()
                 .map(item ->
                         SolverCodec.parseMessage(HistoryItem.parser(), item).getResult())
-                .filter(TaskResultMessage::hasRan)
-                .map(result -> SolverCodec.decodeJudgement(result.getRan().getJudgement()));
+                .filter(TaskResultMessage::hasRan);
     }
 
     /** Starts the replay of the history, whose first item sets the budget. */
@@ -191,11 +205,14 @@ final class CampaignData {
         getLists().forEach(ItemList::flushTail);
     }
 
-    /** As {@link #archiveSections}, for a campaign whose lineage belongs to another search version. */
-    void archiveWithoutLineage(Search search, FailingSetDiagram failingSets, List<ProgressSample> progress) {
+    /** As {@link #archiveSections}, for a campaign whose lineage belongs to another search version. {@code deltas} replace it. */
+    void archiveWithoutLineage(
+            Search search, FailingSetDiagram failingSets, List<ByteString> deltas, List<ProgressSample> progress) {
         extendExperiments(search);
         extendSection(ExportSection.EXPORT_SECTION_PROGRESS, search, progress);
         getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).clearItems();
+        deltas.forEach(
+                delta -> getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).addItem(delta, 0));
         FailingSetCodec.encodeItems(failingSets)
                 .forEachOrdered(item ->
                         getSection(ExportSection.EXPORT_SECTION_FAILING_SETS).addItem(item, 0));

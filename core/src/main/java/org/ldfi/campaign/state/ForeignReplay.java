@@ -9,7 +9,6 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.solver.Search;
-import org.ldfi.solver.TargetProfile;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 /**
@@ -24,19 +23,15 @@ record ForeignReplay(
         FailedAttempts failedAttempts) {
     Disposition inheritResult(TaskReport report, Step step) {
         TaskResultMessage result = report.getResult();
+        if (!result.hasRan()) {
+            TaskReports.addToTotals(report, record);
+            return Disposition.DISPOSITION_DISCARDED;
+        }
         if (!TaskReports.isRunOfCampaign(report, getSummary().getSubmissionKey())) {
-            record.setHasUnknownResult(record.getHasUnknownResult() || result.hasRan());
+            record.setHasUnknownResult(true);
             return Disposition.DISPOSITION_DISCARDED;
         }
         search.inheritResult(TaskReports.decodeRun(report));
-        // The releases of format 1 refined no cause.
-        if (step.formatVersion() == 1
-                || result.getRan()
-                        .getProfile()
-                        .getEvidenceKind()
-                        .equals(TargetProfile.EvidenceKind.STRUCTURED.name())) {
-            record.setHasTracedCauses(true);
-        }
         if (countedTaskIds.get((int) result.getTaskId())) {
             return Disposition.DISPOSITION_DUPLICATE;
         }
@@ -96,13 +91,14 @@ record ForeignReplay(
             record.getStatusBuilder()
                     .addNotices("findings may be missing, or have other ids, until the campaign is resumed");
         }
-        data.archiveWithoutLineage(search, result.getFailingSets(), record.getProgressList());
+        data.archiveWithoutLineage(search, result.getFailingSets(), result.listDeltas(), record.getProgressList());
     }
 
     /** A failed attempt does not name its experiment, and the inferred search takes its causes from a model that is not logged. */
     private boolean canRestoreFindings() {
         boolean mayBeInferred = !record.getHasTracedCauses()
-                && search.streamExperiments(0).anyMatch(run -> run.experiment().isProbe());
+                && search.streamExperiments(0).anyMatch(run -> run.experiment().isProbe())
+                && !data.hasStructuredEvidence();
         return !hasUnknownResult() && !(mayBeInferred && deriveResult().hasFindings());
     }
 
@@ -117,7 +113,7 @@ record ForeignReplay(
     }
 
     private ReconstructedResult deriveResult() {
-        return new ReconstructedResult(search, data, record.getInheritedExperimentCount());
+        return new ReconstructedResult(search, data, record.getInheritedExperimentCount(), getSummary());
     }
 
     private CampaignSummary.Builder getSummary() {

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.state;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -7,17 +8,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummaryOrBuilder;
+import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.lineage.ExitCauses;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Request;
 import org.ldfi.solver.CountedExperiment;
+import org.ldfi.solver.DeltaEnvelope;
 import org.ldfi.solver.Finding;
+import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -26,6 +33,9 @@ import org.ldfi.solver.diagram.SetLabel;
 /**
  * What the runs of another search version show without its solver. A search repeats a failed run to confirm a finding, so
  * each cause with a repeated failure is a finding, and its smallest such run is the representative.
+ *
+ * <p>A complete whole-run search has run every minimal failing set. The result is then <em>complete</em>, unless a run may
+ * have stood for other requests, which only its trace shows.
  */
 final class ReconstructedResult {
     private static final String NOTICE = "an earlier release ended this campaign and saved no snapshot of it; its"
@@ -36,6 +46,9 @@ final class ReconstructedResult {
     private final List<CountedExperiment> failures;
     private final List<Finding> findings;
     private final Search search;
+    private final RequestGroups requestGroups;
+    private final boolean hasRunEverySet;
+    private final boolean isComplete;
 
     /** The part of a judgement that no strategy refines. */
     private record Signature(String reason, long evidenceDigest) {
@@ -48,20 +61,23 @@ final class ReconstructedResult {
     }
 
     /** The history of {@code data} holds the results after the first {@code inheritedCount} experiments of {@code search}. */
-    ReconstructedResult(Search search, CampaignData data, int inheritedCount) {
+    ReconstructedResult(Search search, CampaignData data, int inheritedCount, CampaignSummaryOrBuilder summary) {
         this.search = search;
+        this.requestGroups = new RequestGroups(search.getOptions());
         List<Request> requests = search.getOptions().requests();
         for (int index = 0; index < requests.size(); index++) {
             requestIndexes.putIfAbsent(requests.get(index), index);
         }
         Predicate<Experiment> isInScope = search.getOptions().createScopePredicate();
-        failures = search.streamExperiments(0)
+        List<CountedExperiment> failedRuns = search.streamExperiments(0)
                 .filter(run -> run.judgement().cause() != null && isInScope.test(run.experiment()))
                 .sorted(Comparator.comparing(
                                 (CountedExperiment run) -> run.experiment().faults())
                         .thenComparingLong(run -> run.experiment().seed())
                         .thenComparingInt(this::getRequestIndex))
                 .toList();
+        hasRunEverySet = inheritedCount == 0 && hasRunEverySet(summary);
+        failures = hasRunEverySet ? selectMinimalRuns(failedRuns) : failedRuns;
         Map<Signature, Integer> repeatCounts = new HashMap<>();
         data.streamJudgements()
                 .filter(judgement -> judgement.cause() != null)
@@ -84,6 +100,47 @@ final class ReconstructedResult {
                                         finding.experiment().faults())
                                 .thenComparing(Finding::id))
                         .toList();
+        isComplete = hasRunEverySet
+                && findings.size()
+                        == failures.stream()
+                                .map(run -> getFindingCause(run).computeId())
+                                .distinct()
+                                .count();
+    }
+
+    /** Only a solver job or a probe lets a search predict a set. Real services never share a run between requests. */
+    private boolean hasRunEverySet(CampaignSummaryOrBuilder summary) {
+        return summary.getStopReason() == StopReason.STOP_REASON_COMPLETE
+                && summary.getSolverJobCount() == 0
+                && search.streamExperiments(0).noneMatch(run -> run.experiment().isProbe())
+                && search.streamExperiments(0)
+                        .anyMatch(run -> run.experiment().faults().size() > 0)
+                && (requestGroups.getGroupCount() == 1
+                        || search.streamExperiments(0)
+                                .allMatch(run -> run.judgement().isRealTime()));
+    }
+
+    private List<CountedExperiment> selectMinimalRuns(List<CountedExperiment> failedRuns) {
+        FailingSetDiagram failedSets = createDiagram(failedRuns);
+        return failedRuns.stream()
+                .filter(run -> failedSets.findSubsets(run.experiment().faults()).stream()
+                        .noneMatch(set -> set.matchesRequest(run.experiment().seed(), getRequestIndex(run))
+                                && !set.faults().equals(run.experiment().faults())))
+                .toList();
+    }
+
+    private FailingSetDiagram createDiagram(List<CountedExperiment> runs) {
+        DiagramBuilder sets = new DiagramBuilder();
+        for (CountedExperiment run : runs) {
+            sets.addSet(
+                    new SetLabel(
+                            run.experiment().seed(),
+                            getRequests(run),
+                            getFindingCause(run).computeId(),
+                            false),
+                    run.experiment().faults());
+        }
+        return sets.build();
     }
 
     boolean hasFindings() {
@@ -100,36 +157,49 @@ final class ReconstructedResult {
         // The other notices of the search describe a strategy that has not run.
         List<String> notices = new ArrayList<>(status.getNoticesList());
         notices.removeAll(search.getNotices());
-        status.setIsReconstructed(true)
+        status.setIsReconstructed(!isComplete)
                 .clearPromises()
                 .clearNotices()
-                .addNotices(NOTICE)
+                .addAllNotices(isComplete ? List.of() : List.of(NOTICE))
                 .addAllNotices(search.getRunNotices())
                 .addAllNotices(notices);
         findings.forEach(
                 finding -> status.addFindings(SolverCodec.encodeFinding(finding).toByteString()));
         status.getSummaryBuilder()
                 .setConfirmedFindingCount(findings.size())
-                .setFailingSetCount(findings.size())
-                .clearLineageVersion();
+                .setFailingSetCount(getFailingSets().countSets())
+                .setLineageVersion(listDeltas().size());
+        if (isComplete) {
+            status.addPromises("determinism")
+                    .addAllPromises(search.getOptions().classBy().isEmpty() ? List.of() : List.of("class_by"))
+                    .getSummaryBuilder()
+                    .setSearchMode(SearchOptions.Mode.WHOLE_RUN.name())
+                    .setRequestClassCount(requestGroups.getGroupCount());
+        }
     }
 
-    /** Returns the representatives of the findings. */
+    /** Returns the minimal failing sets of a complete result, and otherwise the representatives of the findings. */
     FailingSetDiagram getFailingSets() {
-        DiagramBuilder sets = new DiagramBuilder();
-        for (Finding finding : findings) {
-            BitSet requests = new BitSet();
-            requests.set(finding.requestIndex());
-            sets.addSet(
-                    new SetLabel(finding.experiment().seed(), requests, finding.id(), false),
-                    finding.experiment().faults());
-        }
-        return sets.build();
+        Set<Experiment> representatives =
+                findings.stream().map(Finding::experiment).collect(Collectors.toSet());
+        return createDiagram(failures.stream()
+                .filter(run -> isComplete || representatives.contains(run.experiment()))
+                .toList());
+    }
+
+    /** Returns the lineage, which for a complete result says that the search has no lineage graph. */
+    List<ByteString> listDeltas() {
+        return isComplete ? List.of(DeltaEnvelope.encodeSwitch(SearchOptions.Mode.WHOLE_RUN)) : List.of();
     }
 
     private Finding createFinding(CountedExperiment representative, List<CountedExperiment> runs) {
         BitSet affectedRequests = new BitSet();
-        runs.forEach(run -> affectedRequests.set(getRequestIndex(run)));
+        runs.forEach(run -> affectedRequests.or(getRequests(run)));
+        long setCount = runs.stream()
+                .filter(run ->
+                        run.experiment().seed() == representative.experiment().seed()
+                                && getRequestIndex(run) == getRequestIndex(representative))
+                .count();
         Cause cause = getFindingCause(representative);
         return new Finding(
                 cause.computeId(),
@@ -137,8 +207,12 @@ final class ReconstructedResult {
                 representative.experiment(),
                 getRequestIndex(representative),
                 representative.judgement(),
-                1,
+                hasRunEverySet ? setCount : 1,
                 affectedRequests);
+    }
+
+    private BitSet getRequests(CountedExperiment run) {
+        return requestGroups.expandRequest(getRequestIndex(run));
     }
 
     private int getRequestIndex(CountedExperiment run) {

@@ -12,17 +12,22 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.LogStateMachine;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.EndPart;
+import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.SectionPage;
+import org.ldfi.campaign.proto.StateHeader;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
@@ -34,6 +39,7 @@ import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 
 /** Replays a committed log as another search version would, which cannot interpret its tasks. */
@@ -65,6 +71,11 @@ class EndRecordTest {
                 assertThat(describeAnswer(replayed.getCampaign(campaign.getId())))
                         .as("seed " + 2 * index)
                         .isEqualTo(describeAnswer(campaign));
+                if (!replayed.getCampaign(campaign.getId()).getStatus(0).getIsReconstructed()) {
+                    assertThat(describeExport(replayed.getCampaign(campaign.getId())))
+                            .as("seed " + 2 * index)
+                            .isEqualTo(describeExport(campaign));
+                }
             }
         });
     }
@@ -132,7 +143,7 @@ class EndRecordTest {
                             .addCommands(command)
                             .addCommands(command)
                             .build());
-            state = copyThroughSnapshot(state);
+            state = copyThroughSnapshot(state, record -> {});
         }
 
         assertThat(describeCampaigns(state)).isEqualTo(describeCampaigns(cluster.checker.getState()));
@@ -253,6 +264,55 @@ class EndRecordTest {
     }
 
     @Test
+    void aVerdictOfAGuardedSearchWithProbesIsKeptWhereverTheLastSnapshotEnds() throws IOException {
+        CampaignDefinition.Builder definition =
+                cluster.defineCampaign("example", Meshes.EXAMPLE, 2, SearchOptions.Mode.GUARDED);
+        cluster.getTarget("example").probeBehaviour = (host, trace) -> trace;
+        cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS);
+        List<CommittedEntry> entries = cluster.consensus.committed;
+
+        CampaignStateMachine original = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        for (int index = 0; index < entries.size(); index++) {
+            CommittedEntry entry = entries.get(index);
+            original.applyEntry(index + 1, entry.term(), SolverCodec.parseMessage(LogEntry.parser(), entry.data()));
+            if (!original.getRunningCampaigns().isEmpty()) {
+                CampaignStateMachine upgraded = replayEntries(
+                        copyThroughSnapshot(original, record -> record.setSearchVersion(~record.getSearchVersion())),
+                        entries.subList(index + 1, entries.size()),
+                        EndRecordTest::convertToFormat3);
+                assertThat(describeAnswer(upgraded.getCampaign(1)))
+                        .as("snapshot after entry " + index)
+                        .isEqualTo(describeAnswer(cluster.getCampaign(1)));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WHOLE_RUN, false", "GUARDED, false", "GUARDED, true"})
+    void aVerdictOfTheWholeRunSearchKeepsEveryFailingSet(SearchOptions.Mode mode, boolean isRealTime) {
+        CampaignDefinition.Builder definition = cluster.defineCampaign("example", Meshes.EXAMPLE, 3, mode);
+        definition.getSearchOptionsBuilder().addSeeds(7);
+        if (!isRealTime) {
+            definition.getSearchOptionsBuilder().addClassBy("absent");
+        }
+        RunNotes notes = isRealTime ? new RunNotes(List.of(), List.of(), null) : null;
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").delegate = new PlainEmulator(Meshes.EXAMPLE, 0);
+        cluster.getTarget("example").behaviour = (run, evidence) ->
+                new Evidence(evidence.passed(), evidence.reason(), null, false, false, evidence.spans(), null, notes);
+        assertThat(cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS).getVerdict())
+                .isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+
+        Campaign replayed = replayLog(cluster, EndRecordTest::convertToFormat3).getCampaign(1);
+
+        assertThat(describeExport(replayed)).isEqualTo(describeExport(cluster.getCampaign(1)));
+        assertThat(SearchWorker.inspectLineage(
+                        SolverCodec.decodeOptions(definition.getSearchOptions()),
+                        PromiseChecker.readSection(replayed, ExportSection.EXPORT_SECTION_LINEAGE_DELTAS)))
+                .isEmpty();
+    }
+
+    @Test
     void aResumeBeyondTheLimitOfRunningCampaignsIsRefused() {
         cancelAfterFirstFinding();
         for (int index = 0; index < 100; index++) {
@@ -296,8 +356,12 @@ class EndRecordTest {
     }
 
     private static CampaignStateMachine replayLog(SimulatedCluster original, Consumer<LogEntry.Builder> editEntry) {
-        CampaignStateMachine state = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
-        for (CommittedEntry committed : original.consensus.committed) {
+        return replayEntries(new CampaignStateMachine(ArchiveStore.IN_MEMORY), original.consensus.committed, editEntry);
+    }
+
+    private static CampaignStateMachine replayEntries(
+            CampaignStateMachine state, List<CommittedEntry> entries, Consumer<LogEntry.Builder> editEntry) {
+        for (CommittedEntry committed : entries) {
             LogEntry.Builder entry = SolverCodec.parseMessage(LogEntry.parser(), committed.data()).toBuilder();
             editEntry.accept(entry.setSearchVersion(~entry.getSearchVersion()));
             if (entry.hasChunk()
@@ -315,11 +379,20 @@ class EndRecordTest {
         return state;
     }
 
-    private static CampaignStateMachine copyThroughSnapshot(CampaignStateMachine state) throws IOException {
+    /** Applies {@code editRecord} to the first campaign of the snapshot. */
+    private static CampaignStateMachine copyThroughSnapshot(
+            CampaignStateMachine state, Consumer<CampaignRecord.Builder> editRecord) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (LogStateMachine.Snapshot snapshot = state.takeSnapshot()) {
             snapshot.writeTo(bytes);
         }
+        ByteArrayInputStream input = new ByteArrayInputStream(bytes.toByteArray());
+        bytes.reset();
+        StateHeader.parseDelimitedFrom(input).writeDelimitedTo(bytes);
+        CampaignRecord.Builder record = CampaignRecord.parseDelimitedFrom(input).toBuilder();
+        editRecord.accept(record);
+        record.build().writeDelimitedTo(bytes);
+        input.transferTo(bytes);
         CampaignStateMachine copy = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
         copy.restoreSnapshot(new ByteArrayInputStream(bytes.toByteArray()));
         return copy;
@@ -335,6 +408,19 @@ class EndRecordTest {
             Campaign.EXPORT_SECTIONS.forEach(section -> parts.add(PromiseChecker.readSection(campaign, section)));
         }
         return parts;
+    }
+
+    private static List<Object> describeExport(Campaign campaign) {
+        CampaignStatus status = campaign.getStatus(0).build();
+        return List.of(
+                describeAnswer(campaign),
+                status.getIsReconstructed(),
+                status.getPromisesList(),
+                status.getSummary().getSearchMode(),
+                status.getSummary().getRequestClassCount(),
+                status.getSummary().getFailingSetCount(),
+                CampaignClient.decodeFindings(status),
+                PromiseChecker.readSection(campaign, ExportSection.EXPORT_SECTION_FAILING_SETS));
     }
 
     private static List<Object> describeAnswer(Campaign campaign) {
