@@ -1,9 +1,12 @@
 # The lookup of a crashed instance's connections stalled the proxies
 
-- **Found by:** a model that reran the reproductions.
-- **Symptom:** On a machine with 15,000 sockets, mid-run crashes ended as flaky: "ldfi's own client or proxy stalled". A crash that came after its caller's timeout could even pass.
-- **Cause:** Each lookup read both socket tables (200 ms) and the process table, on the event loop.
-- **Fix:** The callers' connections close before any lookup. Open connections are looked up before the run, and their sockets are cached. A read ends at the connection's row, and descendants come from the kernel's lists of children.
-- **Test:** `CrashedCallerTest.firstLookupOfAnOpenSessionDoesNotStallTheProxies` and `callersSeeACrashBeforeItsSessionsAreLookedUp`.
-- **Cost and limits:** A connection that opens during the run is still looked up on the event loop (`ProxyKnownIssuesTest`).
-  Skipping the read if the crashed process holds no new socket would miss a connection that it has already closed.
+- **Found by:** a model that reran the reproductions, and again by an independent model tester.
+- **Symptom:** With 15,000 sockets on the machine, mid-run crashes ended as flaky. With 84,000, a healthy instance missed the renewal of its lease and exited.
+- **Cause:** Each lookup read both socket tables (200 to 360 ms) and the process table, on the event loop.
+- **Fix:** Open connections are looked up before the run. Later lookups run on other threads (`CallerCache`), and only their connection waits (`LookupBarrier`).
+  A healthy caller's wait of over 60 ms counts as a stall. With over 5,000 sockets, `ss` does the lookup if it is installed: 22 ms with 60,000 sockets, against 122 ms for the table.
+- **Test:** `CrashedCallerTest.lookupOfANewConnectionDelaysNoOtherConnection`, `CallerProcessesTest`.
+- **What failed:** Looking up only before the run left each new connection on the event loop. Skipping the read if the crashed process holds no new socket would miss a
+  connection that it has already closed. The first asynchronous version also searched for callers that had timed out meanwhile, and built a backlog of 215 lookups.
+- **Cost and limits:** At a mid-run crash, commands to a database wait until its sessions that opened during the run are looked up; otherwise a failover would race with the
+  release of the crashed instance's locks. A connection that is reset during its lookup still blocks the event loop for the rest of it.

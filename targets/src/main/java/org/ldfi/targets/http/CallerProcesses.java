@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -101,15 +102,25 @@ final class CallerProcesses {
             socketNamesByPorts.clear();
         }
         socketNamesByPorts.remove(ports);
+        Optional<List<TcpSocket>> queriedSockets =
+                SocketQuery.hasLargeTable() ? SocketQuery.listSockets(proxyPort) : Optional.empty();
+        if (queriedSockets.isPresent()) {
+            queriedSockets.get().forEach(this::cacheSocket);
+            return socketNamesByPorts.get(ports);
+        }
         for (int readCount = 0; readCount < MAX_READ_COUNT && !socketNamesByPorts.containsKey(ports); readCount++) {
             OutsideResources.readSockets(socket -> {
-                if (!socket.name().equals(OutsideResources.CLOSED_SOCKET)) {
-                    socketNamesByPorts.put(List.of(socket.localPort(), socket.remotePort()), socket.name());
-                }
+                cacheSocket(socket);
                 return !socketNamesByPorts.containsKey(ports);
             });
         }
         return socketNamesByPorts.get(ports);
+    }
+
+    private void cacheSocket(TcpSocket socket) {
+        if (!socket.name().equals(OutsideResources.CLOSED_SOCKET)) {
+            socketNamesByPorts.put(List.of(socket.localPort(), socket.remotePort()), socket.name());
+        }
     }
 
     private static Set<String> listTreeSockets(LoggedProcess process) {

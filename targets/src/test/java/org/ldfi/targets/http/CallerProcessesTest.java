@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -13,6 +14,19 @@ import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
 class CallerProcessesTest {
+    @Test
+    void queryFindsTheSocketThatTheCallerHolds() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (ServerSocket server = new ServerSocket(0, 1, loopback);
+                Socket caller = new Socket(loopback, server.getLocalPort())) {
+            assertThat(SocketQuery.listSockets(server.getLocalPort()).orElseThrow())
+                    .filteredOn(socket -> socket.localPort() == caller.getLocalPort())
+                    .map(OutsideResources.TcpSocket::name)
+                    .singleElement()
+                    .isIn(OutsideResources.listDescriptorTargets(List.of(ProcessHandle.current())));
+        }
+    }
+
     /** The test's process stands for {@code orders.0}. No process listens on port 0. */
     @Test
     void instanceWithoutAStartCommandIsTheProcessThatListensOnItsPortAlone() throws IOException {

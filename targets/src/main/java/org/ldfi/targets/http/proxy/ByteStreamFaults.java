@@ -18,6 +18,7 @@ import org.ldfi.targets.http.proxy.CommandNames.Command;
  * the run. In a known protocol, commands depend on the caller's bytes alone. In another, each turn of the caller is one.
  */
 final class ByteStreamFaults extends ConnectionFaults {
+    private static final Set<String> TRANSACTION_STARTS = Set.of("begin", "start", "multi");
     private static final Set<String> TRANSACTION_ENDS = Set.of("commit", "end", "rollback", "exec");
     /** The Redis commands that consume what they return, so that two equal replies are two deliveries. */
     private static final Pattern CONSUMING_COMMAND = Pattern.compile("pop|move|xread");
@@ -171,8 +172,7 @@ final class ByteStreamFaults extends ConnectionFaults {
         Attempt attempt = beginAttempt(
                 run, content, (endsTransaction && hasAttemptInTransaction) || containsRunId(command.sample(), run));
         hasAttemptInTransaction = !endsTransaction
-                && (attempt != null
-                        || (hasAttemptInTransaction && !command.name().equals("begin")));
+                && (attempt != null || (hasAttemptInTransaction && !TRANSACTION_STARTS.contains(command.name())));
         hasCommand = true;
         isStreaming |= (framer.getDialect() == Dialect.REDIS || framer.getDialect() == Dialect.MYSQL)
                 && STREAMING_COMMAND.matcher(command.sample()).lookingAt();
@@ -233,7 +233,11 @@ final class ByteStreamFaults extends ConnectionFaults {
         String sample = MessageContent.readSample(bytes, 0);
         commandNames.readReply(sample);
         if (awaitingAttempts.isEmpty() && !(isExcluded && awaitingCommand != null)) {
-            awaitReply(beginDelivery(run, sample, MessageContent.readReplySample(bytes)));
+            Attempt delivery = beginDelivery(run, sample, MessageContent.readReplySample(bytes));
+            // A queue's consumer receives its job in the transaction of a poll.
+            hasAttemptInTransaction |=
+                    delivery != null && awaitingCommand != null && !TRANSACTION_ENDS.contains(awaitingCommand.name());
+            awaitReply(delivery);
         }
         hasEndedPush = awaitingCommand == null && !awaitingAttempts.isEmpty() && !hasFilledBuffer();
         lastReplyNanos = System.nanoTime();

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -47,6 +48,20 @@ abstract class ConnectionFaults implements Tunnel.Filter {
 
     /** Consumes {@code bytes}, and returns how many of them precede a message that does not arrive. */
     abstract int readBytes(ByteBuf bytes, boolean isFromCaller, @Nullable Run run);
+
+    @Override
+    public final CompletableFuture<?> startLookups() {
+        return CompletableFuture.allOf(lookUpCaller(), instance.getDisconnection());
+    }
+
+    /** Returns a future that completes when {@link #disconnectCrashedCaller} would not block. */
+    final CompletableFuture<Void> lookUpCaller() {
+        return instance.lookUpCallers(
+                isEnding || instance.isDown()
+                        ? Set.of()
+                        : instance.registry.getIsolation().listCrashedInstances(),
+                caller);
+    }
 
     @Override
     public final int countForwardedBytes(ByteBuf bytes, boolean isFromCaller) {

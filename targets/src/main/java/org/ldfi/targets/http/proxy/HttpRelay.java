@@ -18,6 +18,7 @@ import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,8 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
 
     static void connectHttp1(InstanceProxy instance, Channel caller, Channel upstream) {
         HttpRelay relay = new HttpRelay(instance, caller, upstream);
-        caller.pipeline().addLast(new HttpServerCodec(createDecoderConfig(), Integer.MAX_VALUE), relay);
+        caller.pipeline()
+                .addLast(new HttpServerCodec(createDecoderConfig(), Integer.MAX_VALUE), relay.createBarrier(), relay);
         upstream.pipeline().addLast(new HttpClientCodec(createDecoderConfig(), false, false), new ResponseRelay(relay));
     }
 
@@ -71,9 +73,15 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
     static void connectStreams(
             InstanceProxy instance, Channel caller, Channel upstream, @Nullable Exchange upgradeExchange) {
         HttpRelay relay = new HttpRelay(instance, caller, upstream);
-        caller.pipeline().addLast(new Http2StreamCodec(), relay);
+        caller.pipeline().addLast(new Http2StreamCodec(), relay.createBarrier(), relay);
         upstream.pipeline().addLast(new Http2StreamCodec(), new ResponseRelay(relay));
         relay.exchange = upgradeExchange;
+    }
+
+    private LookupBarrier createBarrier() {
+        return new LookupBarrier(message -> message instanceof HttpRequest request
+                ? instance.lookUpCallers(instance.registry.listCrashedCandidates(request), caller)
+                : CompletableFuture.allOf());
     }
 
     /**

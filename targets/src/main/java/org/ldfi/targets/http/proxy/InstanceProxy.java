@@ -55,23 +55,31 @@ final class InstanceProxy {
     final Map<String, ByteStreamFaults.Reply> repliesByPoll = new HashMap<>();
 
     private final Listener listener;
+    private final StallMonitor stallMonitor;
     private final Set<ConnectionFaults> untracedConnections = new HashSet<>();
     private final Set<Channel> callers = new HashSet<>();
     /** The HTTP/2 connections whose last bytes must arrive although the instance crashes. */
     private final Set<Channel> cutCallers = new HashSet<>();
 
     private CompletableFuture<Void> lastTransition = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> disconnection = CompletableFuture.allOf();
     private final List<Channel> parkedCallers = new ArrayList<>();
     private volatile boolean isReady = true;
     private volatile boolean isCrashed;
     private boolean isClosed;
 
-    InstanceProxy(ProxyServer.Route route, RunRegistry registry, EventLoop eventLoop, InetSocketAddress address)
+    InstanceProxy(
+            ProxyServer.Route route,
+            RunRegistry registry,
+            EventLoop eventLoop,
+            StallMonitor stallMonitor,
+            InetSocketAddress address)
             throws IOException {
         this.route = route;
         this.registry = registry;
         this.standingConnections = new StandingConnections(route.naming().getStandingConnectionCount());
         this.eventLoop = eventLoop;
+        this.stallMonitor = stallMonitor;
         this.listener = Listener.start(eventLoop, address, this::acceptCaller);
     }
 
@@ -110,11 +118,35 @@ final class InstanceProxy {
                 .getNow();
     }
 
+    /** Looks up whether one of {@code candidates} has opened {@code caller}. A long wait of another caller counts as a stall. */
+    CompletableFuture<Void> lookUpCallers(Set<String> candidates, Channel caller) {
+        long startNanos = System.nanoTime();
+        CompletableFuture<Void> lookups = registry.getCallerCache().lookUpCallers(candidates, caller);
+        return lookups.isDone()
+                ? lookups
+                : lookups.thenRun(() -> {
+                    if (!registry.isAnyCaller(candidates, caller, unknownInstance -> {})) {
+                        stallMonitor.recordDelay(startNanos);
+                    }
+                });
+    }
+
     /** Ends the sessions and subscriptions that crashed instances have with this one. Runs on the event loop. */
-    void disconnectCrashedCallers() {
-        List.copyOf(untracedConnections).stream()
+    CompletableFuture<Void> disconnectCrashedCallers() {
+        disconnection = CompletableFuture.allOf(List.copyOf(untracedConnections).stream()
                 .filter(connection -> connection.isStanding() && !isDown())
-                .forEach(ConnectionFaults::disconnectCrashedCaller);
+                .map(connection -> {
+                    CompletableFuture<Void> lookups = connection.lookUpCaller();
+                    return lookups.thenRunAsync(
+                            connection::disconnectCrashedCaller, lookups.isDone() ? Runnable::run : eventLoop);
+                })
+                .toArray(CompletableFuture<?>[]::new));
+        return disconnection;
+    }
+
+    /** Returns the future of the latest {@link #disconnectCrashedCallers}. A command that preceded it could meet a crashed caller's lock. */
+    CompletableFuture<Void> getDisconnection() {
+        return disconnection;
     }
 
     boolean isCrashed() {
@@ -196,7 +228,6 @@ final class InstanceProxy {
             }
         }
         cutCallers.clear();
-        // A slow lookup must not delay the closes beyond a caller's timeout.
         registry.getInstances().forEach(InstanceProxy::disconnectCrashedCallers);
         eventLoop.schedule(() -> noticed.complete(null), delayMs, TimeUnit.MILLISECONDS);
         return noticed;

@@ -47,7 +47,7 @@ public final class ProxyServer implements AutoCloseable {
 
     /** Starts the proxy of one instance, and returns its address. Port 0 selects a free port. */
     public InetSocketAddress startProxy(InetSocketAddress address, Route route) throws IOException {
-        InstanceProxy proxy = new InstanceProxy(route, registry, eventLoops.next(), address);
+        InstanceProxy proxy = new InstanceProxy(route, registry, eventLoops.next(), stallMonitor, address);
         proxiesByInstance.put(route.instance(), proxy);
         registry.getInstances().add(proxy);
         return proxy.getAddress();
@@ -62,6 +62,7 @@ public final class ProxyServer implements AutoCloseable {
                     proxy.route,
                     registry,
                     eventLoops.next(),
+                    stallMonitor,
                     new InetSocketAddress(proxy.getAddress().getAddress(), 0));
             clientProxiesByInstance.put(instance, clientProxy);
         }

@@ -25,6 +25,13 @@ public record RunPlan(FaultSet faults, boolean isExclusive, Map<String, Integer>
                 || faults.contains(new Fault(FaultKind.OUTAGE, SpanNames.getServiceName(instance)));
     }
 
+    /** Returns whether one of the faults crashes an instance of the service of {@code instance}. */
+    boolean mayCrash(String instance) {
+        return faults.faults().stream()
+                .anyMatch(fault ->
+                        fault.kind().isCrash() && fault.getRealService().equals(SpanNames.getServiceName(instance)));
+    }
+
     boolean hasMidRunCrash() {
         return faults.faults().stream()
                 .anyMatch(fault ->

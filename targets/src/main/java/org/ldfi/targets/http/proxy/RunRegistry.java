@@ -2,7 +2,6 @@ package org.ldfi.targets.http.proxy;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,7 +48,7 @@ public final class RunRegistry {
     private final CrashIsolation isolation = new CrashIsolation();
     private final AbortedHandshakes abortedHandshakes = new AbortedHandshakes();
     private final List<Runnable> beginListeners = new CopyOnWriteArrayList<>();
-    private volatile CallerLookup callerLookup = (instance, callerPort, proxyPort) -> null;
+    private volatile CallerCache callerCache = new CallerCache((instance, callerPort, proxyPort) -> null);
     /** The arrival times, since the start, of the messages of a system that has served no request. */
     private final Map<String, LongSummaryStatistics> idleTimesByText = new HashMap<>();
 
@@ -100,10 +99,17 @@ public final class RunRegistry {
                     .filter(instance -> instance.standingConnections.hasOpenConnection())
                     .forEach(instance -> instance.route.naming().recordBypass("", ""));
         }
-        if (plan.isExclusive() && plan.faults().countCrashes() > 0 && hasUntracedMessages()) {
-            // At the crash, the first lookups would stall the event loop.
-            instances.forEach(instance ->
-                    instance.listUntracedCallers().forEach(caller -> isCaller(instance.route.instance(), caller)));
+        if (plan.isExclusive() && plan.faults().countCrashes() > 0) {
+            // During the crash, these lookups would delay their connections.
+            callerCache.clearResults();
+            List<String> candidates = instances.stream()
+                    .map(instance -> instance.route.instance())
+                    .filter(plan::mayCrash)
+                    .toList();
+            instances.stream()
+                    .flatMap(instance -> instance.listUntracedCallers().stream())
+                    .forEach(caller ->
+                            callerCache.lookUpCallers(candidates, caller).join());
         }
         Run run = new Run(plan, runId);
         synchronized (this) {
@@ -127,8 +133,8 @@ public final class RunRegistry {
                     .forEach(isolation::addCrashedInstance);
             if (!isolation.listCrashedInstances().isEmpty()) {
                 awaitAll(instances.stream()
-                        .map(instance ->
-                                CompletableFuture.runAsync(instance::disconnectCrashedCallers, instance.eventLoop)));
+                        .map(instance -> CompletableFuture.allOf()
+                                .thenComposeAsync(unused -> instance.disconnectCrashedCallers(), instance.eventLoop)));
             }
         }
         return run;
@@ -349,6 +355,27 @@ public final class RunRegistry {
                 .anyMatch(context -> runsByKey.containsKey(context.getKey()));
     }
 
+    /** Returns the crashed instances that {@link #decideRequest} may look up, since the trace context of {@code request} does not exclude them. */
+    synchronized Set<String> listCrashedCandidates(HttpRequest request) {
+        Set<String> candidates = new HashSet<>(isolation.listCrashedInstances());
+        for (TraceContext context : TraceContext.parseAll(request.headers())) {
+            Run run = runsByKey.get(context.getKey());
+            if (run != null) {
+                List<String> parentIds = context.listParentIds().toList();
+                Set<String> crashedInstances = run.listCrashedInstances();
+                boolean mayBeCrashed = run.hasCrashedParent(parentIds)
+                        || hasTag(context, crashedInstances)
+                        || (!context.canHoldTag() && !run.hasParent(parentIds));
+                return mayBeCrashed ? crashedInstances : Set.of();
+            }
+            RemovedRun removedRun = removedRuns.get(context.getKey());
+            if (removedRun != null) {
+                candidates.addAll(removedRun.crashedInstances());
+            }
+        }
+        return candidates;
+    }
+
     /**
      * Decides about {@code request}, and rewrites its trace context if it is an attempt of a run.
      *
@@ -386,9 +413,6 @@ public final class RunRegistry {
         // A subscription reconnects with the context of the request that first opened it.
         TrafficProfile traffic = route.naming().getTraffic();
         boolean isStanding = traffic.hasStandingCalls() && traffic.isStanding(callName.get());
-        if (isStanding && isAnyCaller(isolation.listCrashedInstances(), caller, unknownInstance -> {})) {
-            return Decision.REJECT;
-        }
         for (TraceContext context : isStanding ? List.<TraceContext>of() : contexts) {
             RemovedRun run = removedRuns.get(context.getKey());
             if (run != null) {
@@ -416,6 +440,12 @@ public final class RunRegistry {
                     Duration delay = Duration.ofNanos(System.nanoTime() - run.lastEventNanos());
                     lateCalls.add(new LateCall(run.id(), run.faults(), callName.get(), route.instance(), delay));
                 }
+                return Decision.REJECT;
+            }
+        }
+        for (String instance : isolation.listCrashedInstances()) {
+            if (isAnyCaller(List.of(instance), caller, unknownInstance -> {})) {
+                isolation.addDisconnectedCaller(instance, caller);
                 return Decision.REJECT;
             }
         }
@@ -473,10 +503,7 @@ public final class RunRegistry {
             boolean hasCrashedParent,
             TraceContext context,
             Channel caller) {
-        boolean hasTag = crashedInstances.stream()
-                .anyMatch(
-                        instance -> context.traceId().equals(TraceContext.formatTaggedId(context.traceId(), instance)));
-        if (!hasCrashedParent && !hasTag) {
+        if (!hasCrashedParent && !hasTag(context, crashedInstances)) {
             return false;
         }
         List<String> unknownInstances = new ArrayList<>();
@@ -488,6 +515,12 @@ public final class RunRegistry {
             unknownInstances.forEach(route.naming().getTraffic()::recordUnknownSender);
         }
         return crashedInstances.isEmpty() || !unknownInstances.isEmpty();
+    }
+
+    private static boolean hasTag(TraceContext context, Set<String> instances) {
+        return instances.stream()
+                .anyMatch(
+                        instance -> context.traceId().equals(TraceContext.formatTaggedId(context.traceId(), instance)));
     }
 
     /** Decides about a call whose trace context says nothing about its caller. */
@@ -502,7 +535,8 @@ public final class RunRegistry {
     boolean isAnyCaller(Collection<String> candidates, Channel caller, Consumer<String> unknownListener) {
         List<String> unknownInstances = new ArrayList<>();
         for (String candidate : candidates) {
-            Boolean isCaller = isCaller(candidate, caller);
+            Boolean isCaller =
+                    callerCache.lookUpCaller(candidate, caller).join().orElse(null);
             if (Boolean.TRUE.equals(isCaller)) {
                 return true;
             }
@@ -518,15 +552,11 @@ public final class RunRegistry {
     }
 
     public void setCallerLookup(CallerLookup lookup) {
-        callerLookup = lookup;
+        callerCache = new CallerCache(lookup);
     }
 
-    /** Returns whether {@code instance} has opened the connection or stream {@code caller}, or null if that is unknown. */
-    private @Nullable Boolean isCaller(String instance, Channel caller) {
-        return (caller.remoteAddress() instanceof InetSocketAddress source
-                        && caller.localAddress() instanceof InetSocketAddress destination)
-                ? callerLookup.isCaller(instance, source.getPort(), destination.getPort())
-                : null;
+    CallerCache getCallerCache() {
+        return callerCache;
     }
 
     /** Some tracers pass on nothing but the trace id. Then only that can tell the calls of a crashed instance from the others. */

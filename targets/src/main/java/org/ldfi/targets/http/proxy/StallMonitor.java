@@ -54,13 +54,18 @@ final class StallMonitor {
         eventLoop.schedule(() -> recordTick(hasRuns.getAsBoolean()), INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
-    private synchronized void recordTick(boolean isNeeded) {
-        if (isOverdue(lastTickNanos)) {
-            startsByEndNanos.put(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(INTERVAL_MS), lastTickNanos);
+    /** Records a stall if work that was due at {@code dueNanos} is overdue. */
+    synchronized void recordDelay(long dueNanos) {
+        if (isOverdue(dueNanos)) {
+            startsByEndNanos.put(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(INTERVAL_MS), dueNanos);
         }
         if (startsByEndNanos.size() > MAX_STALL_COUNT) {
             startsByEndNanos.pollFirstEntry();
         }
+    }
+
+    private synchronized void recordTick(boolean isNeeded) {
+        recordDelay(lastTickNanos);
         // A run may have begun since isNeeded was read.
         isTicking = isNeeded || isResumed;
         isResumed = false;

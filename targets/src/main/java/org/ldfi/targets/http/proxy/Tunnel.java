@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.CompletableFuture;
 
 /** Copies the bytes of one connection to its peer, together with its half-close, close or reset. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes its channel, which channelInactive handles.
@@ -22,6 +23,11 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
 
         /** Returns how many of the first of {@code bytes} arrive. It leaves their reader index unchanged. */
         int countForwardedBytes(ByteBuf bytes, boolean isFromCaller);
+
+        /** Starts the lookups that {@link #countForwardedBytes} would wait for, and returns their future. */
+        default CompletableFuture<?> startLookups() {
+            return CompletableFuture.allOf();
+        }
 
         /** Receives the connection to the instance, before any bytes. */
         default void setUpstream(Channel channel) {}
@@ -44,8 +50,10 @@ final class Tunnel extends ChannelInboundHandlerAdapter {
     static void connectChannels(Channel caller, Channel upstream, Filter filter) {
         upstream.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         filter.setUpstream(upstream);
-        caller.pipeline().addLast(new Tunnel(upstream, filter, true));
-        upstream.pipeline().addLast(new Tunnel(caller, filter, false));
+        caller.pipeline()
+                .addLast(new LookupBarrier(bytes -> filter.startLookups()), new Tunnel(upstream, filter, true));
+        upstream.pipeline()
+                .addLast(new LookupBarrier(bytes -> filter.startLookups()), new Tunnel(caller, filter, false));
     }
 
     @Override

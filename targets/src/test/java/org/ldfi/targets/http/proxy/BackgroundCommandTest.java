@@ -34,6 +34,7 @@ class BackgroundCommandTest {
             GET count=1              | GET count=25                          |
             DEL pending=0            | DEL pending=0, DEL pending=1          | receive@1
             MULTI, GET flags, EXEC   | MULTI, INCR k, EXEC, MULTI, EXEC      | exec@1 incr@1
+            BEGIN, RPOP jobs, COMMIT | BEGIN, RPOP jobs=7, COMMIT, COMMIT    | commit@1 receive@1
             """)
     void otherContentIsAnAttempt(String idleCommands, String runCommands, String expectedNames) throws Exception {
         assertThat(listAttempts(fixture, idleCommands, runCommands))

@@ -15,9 +15,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The proxies block the messages of a crashed instance, and no others. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -94,6 +97,81 @@ class CrashedCallerTest {
         assertThat(lookupResult.complete(false))
                 .as("the lookup was pending at the close")
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TCP", "HTTP"})
+    void lookupOfANewConnectionDelaysNoOtherConnection(Protocol protocol) throws Exception {
+        fixture.startInstance("orders.0", Protocol.HTTP);
+        ProxyFixture.Instance store = fixture.startInstance("store.0", protocol);
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        Socket pooledCaller = database.connectCaller();
+        Socket session = database.acceptCaller();
+        String command = CommandNamesTest.formatResp("GET", "k");
+        passText(pooledCaller, session, command);
+        CompletableFuture<Boolean> lookupStart = new CompletableFuture<>();
+        CompletableFuture<Boolean> lookupResult = new CompletableFuture<>();
+        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> proxyPort == store.address.getPort()
+                && lookupStart.complete(true)
+                && lookupResult.completeOnTimeout(false, 20, TimeUnit.SECONDS).join());
+        fixture.beginRun("crash:orders.0");
+        String request = formatRequest("/renew", Map.of());
+        Socket newCaller = store.connectCaller();
+        Socket handler = store.acceptCaller();
+        writeText(newCaller, request);
+        newCaller.shutdownOutput();
+        lookupStart.join();
+
+        passText(pooledCaller, session, command);
+
+        assertThat(handler.getInputStream().available()).isZero();
+        assertThat(lookupResult.complete(false))
+                .as("the lookup was pending while the command passed")
+                .isTrue();
+        assertThat(handler.getInputStream().readAllBytes()).asString().isEqualTo(request);
+    }
+
+    @Test
+    void callerThatClosesWhileItsLookupIsQueuedIsNotLookedUp() throws Exception {
+        fixture.startInstance("orders.0", Protocol.HTTP);
+        ProxyFixture.Instance leases = fixture.startInstance("leases.0", Protocol.HTTP);
+        AtomicInteger lookupCount = new AtomicInteger();
+        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> {
+            lookupCount.incrementAndGet();
+            return new CompletableFuture<Boolean>()
+                    .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                    .join();
+        });
+        fixture.beginRun("crash:orders.0");
+        int callerCount = 20;
+
+        for (int index = 0; index < callerCount; index++) {
+            try (Socket caller = leases.connectCaller()) {
+                writeText(caller, formatRequest("/renew", Map.of()));
+            }
+        }
+        for (int index = 0; index < callerCount; index++) {
+            readHead(leases.acceptCaller());
+        }
+
+        assertThat(lookupCount).hasValueLessThan(callerCount);
+    }
+
+    @Test
+    void crashedInstanceSendsNoHeartbeatUntilItsIsolationEnds() throws Exception {
+        fixture.startInstance("orders.0", Protocol.HTTP);
+        ProxyFixture.Instance leases = fixture.startInstance("leases.0", Protocol.HTTP);
+        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> proxyPort == leases.address.getPort());
+        String heartbeat = formatRequest("/renew", Map.of());
+        fixture.beginRun("crash:orders.0");
+
+        writeText(leases.connectCaller(), heartbeat);
+
+        assertThat(leases.acceptCaller().getInputStream().read()).isNegative();
+        assertThat(fixture.registry.getIsolation().listDisconnectedInstances()).containsExactly("orders.0");
+        fixture.registry.removeRun(fixture.run);
+        writeText(leases.connectCaller(), heartbeat);
+        assertThat(readHead(leases.acceptCaller())).startsWith("GET /renew");
     }
 
     @Test

@@ -9,7 +9,6 @@ import static org.ldfi.targets.http.proxy.Sockets.writeText;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -122,23 +121,6 @@ class ProxyKnownIssuesTest {
         }
 
         assertThat(fixture.endRun().getCalls()).map(CallRecord::callName).doesNotHaveDuplicates();
-    }
-
-    @Test
-    @ExpectedFailure
-    void connectionThatOpensDuringACrashIsLookedUpOutsideTheEventLoop() throws Exception {
-        fixture.startInstance("orders.0", Protocol.HTTP);
-        AtomicBoolean usesEventLoop = new AtomicBoolean();
-        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> {
-            usesEventLoop.set(fixture.registry.getInstances().get(0).eventLoop.inEventLoop());
-            return false;
-        });
-        fixture.beginRun("crash:orders.0");
-
-        openConnection(Protocol.TCP);
-        passText(caller, handler, formatResp("GET", "k"));
-
-        assertThat(usesEventLoop).isFalse();
     }
 
     private void openConnection(Protocol protocol) throws IOException {

@@ -1,0 +1,74 @@
+package org.ldfi.targets.http.proxy;
+
+import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http2.Http2StreamChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Runs a {@link CallerLookup} outside the event loop, and keeps its results for each connection. Thread-safe. */
+final class CallerCache {
+    /** Its thread ends when it is idle, so it needs no shutdown. */
+    private final Executor executor = new ThreadPoolExecutor(
+            0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("caller-lookup", true));
+
+    private final CallerLookup lookup;
+    private final Map<Channel, Map<String, CompletableFuture<Optional<Boolean>>>> resultsByConnection =
+            Collections.synchronizedMap(new WeakHashMap<>());
+
+    CallerCache(CallerLookup lookup) {
+        this.lookup = lookup;
+    }
+
+    /** Returns a future that completes when {@link #lookUpCaller} has a result for each of {@code instances}. */
+    CompletableFuture<Void> lookUpCallers(Collection<String> instances, Channel caller) {
+        return CompletableFuture.allOf(instances.stream()
+                .map(instance -> lookUpCaller(instance, caller))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /**
+     * Returns whether {@code instance} has opened the connection or stream {@code caller}; empty if that is unknown. Any other thread
+     * than the event loop does a new lookup itself.
+     */
+    CompletableFuture<Optional<Boolean>> lookUpCaller(String instance, Channel caller) {
+        Channel connection = caller instanceof Http2StreamChannel ? caller.parent() : caller;
+        if (!(connection.remoteAddress() instanceof InetSocketAddress source
+                && connection.localAddress() instanceof InetSocketAddress destination)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        CompletableFuture<Optional<Boolean>> result = new CompletableFuture<>();
+        CompletableFuture<Optional<Boolean>> cachedResult = resultsByConnection
+                .computeIfAbsent(connection, key -> new ConcurrentHashMap<>())
+                .putIfAbsent(instance, result);
+        long startNanos = System.nanoTime();
+        return cachedResult != null
+                ? cachedResult
+                : result.completeAsync(
+                        () -> isAbandoned(connection, startNanos)
+                                ? Optional.empty()
+                                : Optional.ofNullable(
+                                        lookup.isCaller(instance, source.getPort(), destination.getPort())),
+                        connection.eventLoop().inEventLoop() ? executor : Runnable::run);
+    }
+
+    /** The search for a closed socket takes longest, so a backlog of callers that have timed out would keep growing. */
+    private static boolean isAbandoned(Channel connection, long startNanos) {
+        return StallMonitor.isOverdue(startNanos) && ((DuplexChannel) connection).isInputShutdown();
+    }
+
+    void clearResults() {
+        resultsByConnection.clear();
+    }
+}
