@@ -40,7 +40,7 @@ final class ByteStreamFaults extends ConnectionFaults {
     private final List<Attempt> awaitingAttempts = new ArrayList<>();
 
     private final String deliveryName;
-    private @Nullable PushFramer pushFramer;
+    private @Nullable ReplyFramer replyFramer;
 
     /** How many replies precede that of the first awaiting attempt with a fault. They arrive. */
     private int earlierReplyCount;
@@ -131,9 +131,11 @@ final class ByteStreamFaults extends ConnectionFaults {
             if (command != null && !beginCommand(run, command)) {
                 return startIndex;
             }
-            PushFramer replies = findPushFramer();
-            if (replies != null) {
-                replies.recordCallerMessage(sample);
+            if (replyFramer == null) {
+                replyFramer = createReplyFramer();
+            }
+            if (replyFramer != null) {
+                replyFramer.recordCallerMessage(sample);
             }
             if (isSilenced()) {
                 return bytes.writerIndex();
@@ -191,11 +193,13 @@ final class ByteStreamFaults extends ConnectionFaults {
     private void awaitReply(@Nullable Attempt attempt) {
         if (attempt != null) {
             if (isReadingCaller()
-                    && pushFramer != null
+                    && replyFramer != null
                     && !isOpaque()
                     && hasFault(attempt)
                     && awaitingAttempts.stream().noneMatch(ByteStreamFaults::hasFault)) {
-                earlierReplyCount = pushFramer.getPendingReplyCount();
+                earlierReplyCount = replyFramer.getPendingReplyCount();
+                // In MySQL, only the first message of this attempt's reply shows that the earlier ones have ended.
+                earlierReplyCount += earlierReplyCount > 0 && replyFramer.countsFirstMessage() ? 1 : 0;
             }
             attemptRun = attempt.run;
             awaitingAttempts.add(attempt);
@@ -207,7 +211,7 @@ final class ByteStreamFaults extends ConnectionFaults {
     }
 
     private int readEarlierReplies(ByteBuf bytes, @Nullable Run run) {
-        PushFramer replies = Objects.requireNonNull(pushFramer);
+        ReplyFramer replies = Objects.requireNonNull(replyFramer);
         for (int startIndex = 0;
                 earlierReplyCount > 0 && replies.readMessage(bytes);
                 startIndex = bytes.readerIndex()) {
@@ -217,6 +221,9 @@ final class ByteStreamFaults extends ConnectionFaults {
                 return startIndex;
             }
             earlierReplyCount -= pendingCount - replies.getPendingReplyCount();
+            if (earlierReplyCount == 0 && replies.countsFirstMessage()) {
+                bytes.readerIndex(startIndex);
+            }
         }
         return bytes.readerIndex() + (bytes.isReadable() && !isSilenced() ? readReply(bytes.slice(), run) : 0);
     }
@@ -305,7 +312,7 @@ final class ByteStreamFaults extends ConnectionFaults {
     }
 
     private int readPushes(ByteBuf bytes, @Nullable Run run) {
-        PushFramer replies = findPushFramer();
+        ReplyFramer replies = framer.getDialect() == Dialect.TLS ? null : replyFramer;
         for (int startIndex = 0; replies != null && replies.readMessage(bytes); startIndex = bytes.readerIndex()) {
             if (!readPush(replies, run)) {
                 return startIndex;
@@ -315,21 +322,19 @@ final class ByteStreamFaults extends ConnectionFaults {
     }
 
     /** Returns whether the message that has just ended in {@code replies} arrives. */
-    private boolean readPush(PushFramer replies, @Nullable Run run) {
+    private boolean readPush(ReplyFramer replies, @Nullable Run run) {
         String push = replies.takePush();
         return push == null || applyInjection(beginMessage(run, deliveryName, push), false);
     }
 
-    private @Nullable PushFramer findPushFramer() {
-        Dialect dialect = framer.getDialect();
-        if (dialect != Dialect.REDIS && dialect != Dialect.POSTGRES) {
-            // An inline command of Redis changes only the dialect of the caller.
-            return dialect == Dialect.TLS ? null : pushFramer;
-        }
-        if (pushFramer == null) {
-            pushFramer = new PushFramer(dialect == Dialect.POSTGRES);
-        }
-        return pushFramer;
+    private @Nullable ReplyFramer createReplyFramer() {
+        return switch (framer.getDialect()) {
+            case REDIS, NOSQL -> new PushFramer(false);
+            case POSTGRES -> new PushFramer(true);
+            case MONGO -> new MongoReplyFramer();
+            case MYSQL -> new MysqlReplyFramer();
+            case UNDECIDED, TLS, UNKNOWN -> null;
+        };
     }
 
     private boolean isOpaque() {

@@ -54,8 +54,9 @@ final class CommandFramer extends MessageFramer {
     enum Dialect {
         UNDECIDED,
         REDIS,
-        /** memcached, MongoDB, or the inline commands of Redis. */
+        /** memcached, or the inline commands of Redis. */
         NOSQL,
+        MONGO,
         POSTGRES,
         MYSQL,
         /** Each message is an encrypted record. */
@@ -112,7 +113,7 @@ final class CommandFramer extends MessageFramer {
                 header.length() < MYSQL_HEADER_BYTES ? INCOMPLETE : readInteger(0, 3, ByteOrder.LITTLE_ENDIAN);
             case POSTGRES -> measureHeader(POSTGRES_START, POSTGRES_HEADER, TLS_HEADER);
             case TLS -> measureHeader(TLS_HEADER);
-            case REDIS, NOSQL ->
+            case REDIS, NOSQL, MONGO ->
                 remainingArgumentCount > 0
                         ? measureHeader(RESP_STRING)
                         : measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER);
@@ -160,6 +161,7 @@ final class CommandFramer extends MessageFramer {
             remainingArgumentCount--;
             return Long.parseLong(match.group(1)) + CRLF_BYTES;
         } else if (pattern.equals(MONGO_HEADER)) {
+            dialect = Dialect.MONGO;
             return readInteger(0, 4, ByteOrder.LITTLE_ENDIAN) - header.length();
         }
         Matcher storage = STORAGE_LINE.matcher(header);

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the messages that Redis and PostgreSQL send without a command: those of a subscription, notifications and replicated changes. It also counts the
- * replies that are pending.
+ * replies that are pending, and those of memcached, whose commands resemble the inline commands of Redis.
  */
-final class PushFramer extends MessageFramer {
+final class PushFramer extends ReplyFramer {
     private static final int POSTGRES_HEADER_BYTES = 5;
 
     /** XLogData starts with its type, two log positions and the time. */
@@ -27,6 +27,15 @@ final class PushFramer extends MessageFramer {
     private static final Pattern RESP_NO_REPLY =
             Pattern.compile("(?i)\\*0|\\S+\r\n\\S+\r\n(?:replconf|client\r\n\\S+\r\nreply)\r\n");
 
+    /** A memcached command that may get no reply. */
+    private static final Pattern MEMCACHED_QUIET = Pattern.compile("(?d)(?:.* noreply|m[gsda] \\S+ (?:.* )?q)\\s");
+
+    /** A line that precedes a value of the captured length. */
+    private static final Pattern MEMCACHED_VALUE = Pattern.compile("(?:VALUE \\S+ [0-9]+|VA) ([0-9]{1,10})\\s");
+
+    /** A line of a reply that goes on up to END. */
+    private static final Pattern MEMCACHED_ELEMENT = Pattern.compile("(?:VALUE|STAT) ");
+
     private final boolean isPostgres;
     private final StringBuilder sample = new StringBuilder();
     private long remainingValueCount = 1;
@@ -39,7 +48,7 @@ final class PushFramer extends MessageFramer {
         this.isPostgres = isPostgres;
     }
 
-    /** Records the caller's message that starts with {@code message}. */
+    @Override
     void recordCallerMessage(String message) {
         if (isPostgres) {
             // ReadyForQuery answers Query, Sync and FunctionCall, but no Sync that arrives during a COPY.
@@ -48,18 +57,18 @@ final class PushFramer extends MessageFramer {
                 pendingReplyCount = 0;
             }
         } else {
-            pendingReplyCount++;
+            pendingReplyCount += MEMCACHED_QUIET.matcher(message).lookingAt() ? 0 : 1;
             mayOmitReplies |= RESP_NO_REPLY.matcher(message).lookingAt();
             hasSubscribed |= RESP_SUBSCRIBE.matcher(message).lookingAt();
         }
     }
 
-    /** Returns a lower bound of the number of replies that precede the reply to the caller's next message. */
+    @Override
     int getPendingReplyCount() {
         return mayOmitReplies ? 0 : pendingReplyCount;
     }
 
-    /** Returns the start of the message that has just ended, or null if it is part of a reply. */
+    @Override
     @Nullable
     String takePush() {
         String text = sample.toString();
@@ -109,7 +118,9 @@ final class PushFramer extends MessageFramer {
         }
         Matcher line = RESP_LENGTH.matcher(header);
         if (!line.matches()) {
-            return 0;
+            remainingValueCount += MEMCACHED_ELEMENT.matcher(header).lookingAt() ? 1 : 0;
+            Matcher value = MEMCACHED_VALUE.matcher(header);
+            return value.lookingAt() ? Long.parseLong(value.group(1)) + "\r\n".length() : 0;
         }
         long length = Long.parseLong(line.group(2));
         if ("$!=".contains(line.group(1))) {

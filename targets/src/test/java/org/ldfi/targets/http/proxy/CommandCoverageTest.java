@@ -239,7 +239,7 @@ class CommandCoverageTest {
                 .containsExactly(expectedNames);
     }
 
-    private static String formatMysql(int sequenceNumber, String body) {
-        return (char) body.length() + "\0\0" + (char) sequenceNumber + body;
+    static String formatMysql(int sequenceNumber, String body) {
+        return (char) body.length() + "\0\0" + (char) (sequenceNumber & 0xff) + body;
     }
 }

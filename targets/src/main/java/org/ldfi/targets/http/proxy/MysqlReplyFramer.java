@@ -1,0 +1,70 @@
+package org.ldfi.targets.http.proxy;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteOrder;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the replies of MySQL that have not begun. The end of a reply depends on the negotiated capabilities, but its first packet has the
+ * sequence number 1.
+ */
+final class MysqlReplyFramer extends ReplyFramer {
+    private static final int HEADER_BYTES = 4;
+
+    /** COM_INIT_DB, COM_QUERY, COM_PING, COM_RESET_CONNECTION, and the commands on statements that have a reply; in one packet. */
+    private static final Pattern ANSWERED_COMMAND =
+            Pattern.compile("(?s)(?!\\xff{3})...\0[\\x02\\x03\\x0e\\x1f\\x16\\x17\\x1a\\x1c\\xfa]");
+
+    /** A packet of the login or of LOAD DATA LOCAL. */
+    private static final Pattern NO_COMMAND = Pattern.compile("(?s)...[^\0]|\0{3}");
+
+    /** A packet at which the sequence numbers wrap, unless it may end a reply as OK, EOF, ERR or a column definition. */
+    private static final Pattern WRAPPING_ROW = Pattern.compile("(?s)...\0(?![\0\\xfe\\xff]|\3def)");
+
+    private final StringBuilder packet = new StringBuilder();
+    private int pendingReplyCount;
+    private boolean followsWrappingRow;
+
+    @Override
+    void recordCallerMessage(String message) {
+        if (ANSWERED_COMMAND.matcher(message).lookingAt()) {
+            pendingReplyCount++;
+        } else if (NO_COMMAND.matcher(message).lookingAt()) {
+            // An earlier packet of the file may have resembled a command.
+            pendingReplyCount = 0;
+        }
+    }
+
+    @Override
+    int getPendingReplyCount() {
+        return pendingReplyCount;
+    }
+
+    @Override
+    boolean countsFirstMessage() {
+        return true;
+    }
+
+    @Override
+    @Nullable
+    String takePush() {
+        if (packet.charAt(HEADER_BYTES - 1) == 1 && !followsWrappingRow) {
+            pendingReplyCount = Math.max(0, pendingReplyCount - 1);
+        }
+        followsWrappingRow = WRAPPING_ROW.matcher(packet).lookingAt();
+        packet.setLength(0);
+        return null;
+    }
+
+    @Override
+    long measurePayload() {
+        packet.append(header.charAt(header.length() - 1));
+        return header.length() < HEADER_BYTES ? INCOMPLETE : readInteger(0, HEADER_BYTES - 1, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    @Override
+    void readPayload(ByteBuf part) {
+        MessageContent.appendBytes(packet, part);
+    }
+}
