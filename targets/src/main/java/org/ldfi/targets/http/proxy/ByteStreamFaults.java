@@ -72,7 +72,8 @@ final class ByteStreamFaults extends ConnectionFaults {
     private final StandingConnections.Handshake handshake;
 
     /** The latest reply to a poll. {@code run} is the run whose id it holds, or null. */
-    record Reply(MessageContent content, @Nullable Run run) {}
+    record Reply(
+            MessageContent content, String sample, @Nullable Run run) {}
 
     ByteStreamFaults(InstanceProxy instance, Channel caller) {
         super(instance, caller);
@@ -239,7 +240,9 @@ final class ByteStreamFaults extends ConnectionFaults {
         }
         String sample = MessageContent.readSample(bytes, 0);
         commandNames.readReply(sample);
-        if (awaitingAttempts.isEmpty() && !(isExcluded && awaitingCommand != null)) {
+        // Timing decides whether the poll that receives a job is an attempt, so its reply is a delivery in both cases.
+        if (awaitingAttempts.stream().allMatch(attempt -> isPolled(attempt) && !hasFault(attempt))
+                && !(isExcluded && awaitingCommand != null)) {
             Attempt delivery = beginDelivery(run, sample, MessageContent.readReplySample(bytes));
             // A queue's consumer receives its job in the transaction of a poll.
             hasAttemptInTransaction |=
@@ -284,15 +287,16 @@ final class ByteStreamFaults extends ConnectionFaults {
         MessageContent content = createReplyContent(command, poll, reply);
         // A poll that keeps reporting the state that a request has left delivers it once.
         Reply previous = instance.repliesByPoll.get(poll);
-        if (previous != null
+        boolean isRepeated = previous != null
                 && previous.content().equals(content)
-                && (!hasRunId || Objects.equals(run, previous.run()))) {
+                && (!hasRunId || Objects.equals(run, previous.run()));
+        if (previous != null && isRepeated && previous.sample().equals(reply)) {
             return null;
         }
-        Attempt attempt = beginReply(run, content, hasRunId);
+        Attempt attempt = isRepeated ? beginChangedValues(run, content) : beginReply(run, content, hasRunId);
         boolean arrives = attempt == null || attempt.injection.equals(Injection.NONE);
         if (isPoll && arrives && !CONSUMING_COMMAND.matcher(command.name()).find()) {
-            instance.repliesByPoll.put(poll, new Reply(content, hasRunId ? run : null));
+            instance.repliesByPoll.put(poll, new Reply(content, reply, hasRunId ? run : null));
         }
         return attempt;
     }

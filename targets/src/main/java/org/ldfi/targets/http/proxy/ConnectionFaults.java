@@ -198,6 +198,24 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         return beginAttempt(run, content, isWorkOfRun, false);
     }
 
+    /** Returns the attempt of a poll's reply that differs from the previous one only in values, or null unless each run changes them. */
+    final @Nullable Attempt beginChangedValues(@Nullable Run run, MessageContent content) {
+        CallNaming naming = instance.route.naming();
+        if (run == null && !instance.registry.hasServedRequest()) {
+            naming.getTraffic().changingReplyTexts.add(content.text());
+        }
+        return run != null
+                        && !naming.isIgnored(content.text())
+                        && !naming.getTraffic().changingReplyTexts.contains(content.text())
+                        && run.claimExemptMessage(content.text(), null)
+                ? recordCommand(run, content.callName() + POLLED_SUFFIX, content)
+                : null;
+    }
+
+    static boolean isPolled(Attempt attempt) {
+        return attempt.position.callName().contains(POLLED_SUFFIX);
+    }
+
     /** Returns the attempt of a ping or a session setting, or null unless each run of the request sends it. */
     final @Nullable Attempt beginPoolCommand(@Nullable Run run, MessageContent content) {
         TrafficProfile traffic = instance.route.naming().getTraffic();

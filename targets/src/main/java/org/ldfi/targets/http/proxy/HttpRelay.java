@@ -207,8 +207,11 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
 
     private boolean beginExchange() {
         HttpRequest request = (HttpRequest) backlog.parts.element();
-        byte[] body = instance.route.naming().isNamedByBody(request.method().name(), request.uri())
-                        && instance.registry.isPartOfRun(request)
+        byte[] body = instance.registry.hasStaleContext(request)
+                        || (instance.route
+                                        .naming()
+                                        .isNamedByBody(request.method().name(), request.uri())
+                                && instance.registry.isPartOfRun(request))
                 ? awaitBody(request)
                 : NO_BODY;
         if (body == null) {

@@ -1,6 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.handler.codec.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Fault;
@@ -25,6 +27,8 @@ public final class Run {
     private static final int MAX_RECORDED_BODY_BYTES = 64 << 20;
     /** A message that its sender does not await can arrive this long after the run's last event. */
     private static final long EXEMPT_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** A poll may report a request's change within its run by chance. With this count, 14 consecutive runs must show it. */
+    private static final double APERIODIC_EXPECTED_COUNT = 0.5;
 
     final RunPlan plan;
     final RunLog log = new RunLog();
@@ -49,7 +53,12 @@ public final class Run {
     /** Whether the latest step reached its proxy late, or null if it has not reached it. */
     private @Nullable Boolean isStepLate;
 
-    private record ExemptArrival(String text, long nanos, Duration idlePeriod) {}
+    private record ExemptArrival(
+            String text, long nanos, @Nullable Duration idlePeriod) {
+        double computeExpectedCount(long durationNanos) {
+            return idlePeriod == null ? APERIODIC_EXPECTED_COUNT : (double) durationNanos / idlePeriod.toNanos();
+        }
+    }
 
     Run(RunPlan plan, String id) {
         this.id = id;
@@ -104,6 +113,14 @@ public final class Run {
         return Duration.ofNanos(getElapsedNanos() - lastEventNanos);
     }
 
+    /** Returns whether the target or a header of {@code request}, or its {@code body}, holds the id of this run. */
+    boolean isIdentifiedBy(HttpRequest request, byte[] body) {
+        return Stream.concat(
+                        Stream.of(request.uri(), new String(body, StandardCharsets.ISO_8859_1)),
+                        request.headers().entries().stream().map(Map.Entry::getValue))
+                .anyMatch(text -> text.contains(id));
+    }
+
     String getTraceId() {
         return id.replace("-", "");
     }
@@ -155,8 +172,12 @@ public final class Run {
         return attempt;
     }
 
-    /** Returns whether the exempt message {@code text} is one of those that the request causes, and otherwise records its arrival. */
-    synchronized boolean claimExemptMessage(String text, Duration idlePeriod) {
+    /**
+     * Returns whether the exempt message {@code text} is one of those that the request causes, and otherwise records its arrival.
+     *
+     * @param idlePeriod null if no idle system sends it
+     */
+    synchronized boolean claimExemptMessage(String text, @Nullable Duration idlePeriod) {
         int causedCount = plan.causedCountsByText().getOrDefault(text, 0);
         if (causedCount > 0 && causedCountsByText.merge(text, 1, Integer::sum) <= causedCount) {
             return true;
@@ -174,8 +195,7 @@ public final class Run {
                 .filter(arrival -> arrival.nanos() <= endNanos)
                 .collect(Collectors.toMap(
                         ExemptArrival::text,
-                        arrival -> new ExemptMessages(
-                                1, (double) endNanos / arrival.idlePeriod().toNanos()),
+                        arrival -> new ExemptMessages(1, arrival.computeExpectedCount(endNanos)),
                         (earlier, later) -> new ExemptMessages(earlier.count() + 1, later.expectedCount())));
     }
 

@@ -249,12 +249,12 @@ public final class RunRegistry {
     }
 
     synchronized void recordStandingCall(String callName) {
-        standingCountsByCall.merge(callName, 1L, Long::sum);
+        standingCountsByCall.merge(TrafficProfile.maskCursors(callName), 1L, Long::sum);
     }
 
     /** Returns how often the standing call {@code callName} has been opened. */
     synchronized long getStandingCallCount(String callName) {
-        return standingCountsByCall.getOrDefault(callName, 0L);
+        return standingCountsByCall.getOrDefault(TrafficProfile.maskCursors(callName), 0L);
     }
 
     /** Returns the late calls since the last poll. */
@@ -355,6 +355,13 @@ public final class RunRegistry {
                 .anyMatch(context -> runsByKey.containsKey(context.getKey()));
     }
 
+    /** Returns whether {@code request} has the context of a removed run, so that its body may show that it serves the exclusive one. */
+    synchronized boolean hasStaleContext(HttpRequest request) {
+        return exclusiveRun != null
+                && TraceContext.parseAll(request.headers()).stream()
+                        .anyMatch(context -> removedRuns.containsKey(context.getKey()));
+    }
+
     /** Returns the crashed instances that {@link #decideRequest} may look up, since the trace context of {@code request} does not exclude them. */
     synchronized Set<String> listCrashedCandidates(HttpRequest request) {
         Set<String> candidates = new HashSet<>(isolation.listCrashedInstances());
@@ -413,7 +420,8 @@ public final class RunRegistry {
         // A subscription reconnects with the context of the request that first opened it.
         TrafficProfile traffic = route.naming().getTraffic();
         boolean isStanding = traffic.hasStandingCalls() && traffic.isStanding(callName.get());
-        for (TraceContext context : isStanding ? List.<TraceContext>of() : contexts) {
+        boolean isWebSocket = WebSocketFaults.isWebSocketUpgrade(request);
+        for (TraceContext context : (isStanding || isWebSocket) ? List.<TraceContext>of() : contexts) {
             RemovedRun run = removedRuns.get(context.getKey());
             if (run != null) {
                 boolean hasEndedParent = context.listParentIds()
@@ -427,7 +435,7 @@ public final class RunRegistry {
                 }
             }
             // A timer or a thread pool can keep the context of the request that started it.
-            if (run != null && exclusiveRun != null && containsRunId(request, exclusiveRun)) {
+            if (run != null && exclusiveRun != null && exclusiveRun.isIdentifiedBy(request, body)) {
                 return decideStaleRequest(route, caller, request, callName.get(), exclusiveRun);
             }
             if (run != null && hasLastingFault(run.faults())) {
@@ -452,8 +460,7 @@ public final class RunRegistry {
         // The messages of a WebSocket or a standing call get their faults whether or not its handshake belongs to a
         // run.
         String untracedName = null;
-        if (!WebSocketFaults.isWebSocketUpgrade(request)
-                && contexts.stream().noneMatch(context -> outsideTraces.containsKey(context.getKey()))) {
+        if (!isWebSocket && contexts.stream().noneMatch(context -> outsideTraces.containsKey(context.getKey()))) {
             if (!route.naming().isIgnored(request.method().name(), request.uri())) {
                 untracedName = callName.get();
             } else if (!runsByKey.isEmpty()) {
@@ -470,13 +477,6 @@ public final class RunRegistry {
         return exclusiveRun != null && exclusiveRun.plan.faults().contains(new Fault(FaultKind.HANG, route.instance()))
                 ? new Decision(Injection.of(Injection.Action.DROP_REQUEST), null, exclusiveRun)
                 : new Decision(Injection.NONE, null, null, untracedName);
-    }
-
-    private static boolean containsRunId(HttpRequest request, Run run) {
-        return Stream.concat(
-                        Stream.of(request.uri()),
-                        request.headers().entries().stream().map(Map.Entry::getValue))
-                .anyMatch(text -> text.contains(run.getId()));
     }
 
     /** Makes {@code request}, which has the id of {@code run} and the trace context of an earlier one, an attempt of {@code run}. */

@@ -64,7 +64,7 @@ class BackgroundCommandTest {
         return fixture.endRun().getCalls();
     }
 
-    private static void passCommands(Socket caller, Socket handler, String commands) throws IOException {
+    static void passCommands(Socket caller, Socket handler, String commands) throws IOException {
         for (String command : commands.split(", ", -1)) {
             String[] parts = command.split("=", -1);
             passText(caller, handler, formatResp(parts[0].split(" ")));

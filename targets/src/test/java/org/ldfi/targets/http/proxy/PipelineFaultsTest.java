@@ -1,12 +1,8 @@
 package org.ldfi.targets.http.proxy;
 
-import static org.ldfi.targets.http.proxy.CommandCoverageTest.formatMysql;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.targets.http.proxy.CommandCoverageTest.formatMysql;
 import static org.ldfi.targets.http.proxy.CommandNamesTest.formatPostgres;
 import static org.ldfi.targets.http.proxy.CommandNamesTest.formatResp;
 import static org.ldfi.targets.http.proxy.Sockets.expectText;
@@ -18,11 +14,15 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
 
@@ -176,7 +176,6 @@ class PipelineFaultsTest {
         String document = (char) (key.length() + 7) + "\0\0\0\n" + key + "\0\0";
         return (char) (document.length() + 21) + "\0".repeat(11) + "\335\7\0\0" + (char) flags + "\0\0\0\0" + document;
     }
-
 
     private void assertReceivedText(String expected) throws IOException {
         ByteArrayOutputStream received = new ByteArrayOutputStream();

@@ -88,8 +88,9 @@ class ProxyKnownIssuesTest {
 
     @Test
     @ExpectedFailure
-    void pollWithAnIdOfFourLettersIsNoAttempt() throws Exception {
-        assertThat(BackgroundCommandTest.listAttempts(fixture, "SET k qhzk, SET k vtrn, SET k mwso", "SET k zyxw"))
+    void pollWithAnIdOfTwoLettersIsNoAttempt() throws Exception {
+        assertThat(BackgroundCommandTest.listAttempts(
+                        fixture, "SET k " + "qh vt mw kj xr nl ug po".replace(" ", ", SET k "), "SET k zy"))
                 .isEmpty();
     }
 

@@ -9,6 +9,7 @@ import static org.ldfi.targets.http.proxy.Sockets.writeText;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,32 @@ class RunBoundaryTest {
                 .doesNotContain(staleContext.get("x-b3-traceid"));
         passText(handler, caller, ProxyFixture.OK);
         assertThat(fixture.endRun().getCalls()).hasSize(1);
+    }
+
+    @Test
+    void callWithTheRunIdInItsBodyAndAnEarlierTraceContextIsAnAttemptOfThatRun() throws Exception {
+        Map<String, String> headers = new HashMap<>(beginSecondRun());
+        String body = fixture.run.getId();
+        headers.put("content-length", Integer.toString(body.length()));
+
+        writeText(caller, ProxyFixture.formatRequest("/charge", headers) + body);
+
+        assertThat(handler.getInputStream().read()).as("first byte of the call").isNotNegative();
+        passText(handler, caller, ProxyFixture.OK);
+        assertThat(fixture.endRun().getCalls()).hasSize(1);
+    }
+
+    @Test
+    void webSocketReconnectsWithAnEarlierTraceContext() throws Exception {
+        Map<String, String> headers = new HashMap<>(beginSecondRun());
+        headers.putAll(Map.of("connection", "upgrade", "upgrade", "websocket"));
+
+        writeText(caller, ProxyFixture.formatRequest("/quotes", headers));
+
+        assertThat(handler.getInputStream().read())
+                .as("first byte of the handshake")
+                .isNotNegative();
+        assertThat(fixture.registry.pollLateCalls()).isEmpty();
     }
 
     @Test

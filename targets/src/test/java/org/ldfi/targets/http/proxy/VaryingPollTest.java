@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.model.FaultSet;
 
@@ -121,6 +122,25 @@ class VaryingPollTest {
                         "SET lock_zyxwvuts 1, SET cart_zyxwvuts 1, SET lock_jobs 1"))
                 .map(call -> call.request().body().toStringUtf8())
                 .containsExactly("cache.0.tcp.set SET cart zyxwvuts", "cache.0.tcp.set SET lock jobs");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"qhzk vtrn mwso kjwp xrgu nlyt ugom pozi, 1", "qhz vtr mws kjw xrg nly ugo poz, 1", "east west main, 2"
+    })
+    void tokenOfUnderFiveCharactersIsAnIdOnlyAfterManyValues(String idleIds, int expectedCount) throws Exception {
+        assertThat(BackgroundCommandTest.listAttempts(
+                        fixture, "SET lock " + idleIds.replace(" ", ", SET lock "), "SET lock zyxw, SET cart zyxw"))
+                .hasSize(expectedCount);
+    }
+
+    @Test
+    void standingCallStaysOneWithAnotherCursor() {
+        fixture.traffic.markStanding("feed.get.events.mode=watch.since=0");
+
+        assertThat(fixture.traffic.isStanding("feed.get.events.mode=watch.since=17"))
+                .isTrue();
+        assertThat(fixture.traffic.isStanding("feed.get.events.mode=list.since=0"))
+                .isFalse();
     }
 
     @Test
