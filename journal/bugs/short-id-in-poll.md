@@ -5,4 +5,5 @@
 - **Cause:** The letters of such an id counted as a word.
 - **Fix:** `IdTemplate` takes a token for an id if it never repeats in three idle messages that are otherwise equal. The text around it and its length must still match.
 - **Test:** `VaryingPollTest`, `CommandCampaignIT`.
-- **Cost and limits:** An idle watch lasts up to twice as long while unknown commands arrive. Ids of under 5 characters are not recognized.
+- **Cost and limits:** An idle watch lasts up to twice as long while unknown commands arrive. An id of 3 or 4 characters needs eight messages, since a poll may rotate through short words.
+  A shorter one is not recognized (`ProxyKnownIssuesTest`): two letters have 676 values, so they repeat as words do.
