@@ -77,6 +77,13 @@ final class AcceptanceTable {
                 ids.add(Acceptance.computeFaultFreeId(finding));
                 usedIds.addAll(ids);
             }
+            if (hasTwoDefects(finding)
+                    && finding.faults().size() > 0
+                    && ProblemGroups.findCounterFinding(finding, findings)
+                            .filter(this::isAccepted)
+                            .isEmpty()) {
+                ids.retainAll(List.of(finding.id(), ProblemGroups.computeOwnProblemId(finding)));
+            }
             for (String id : finding.cause().withFormerId(formerProblemId).listFormerIds()) {
                 Acceptance ambiguous = acceptancesById.get(id);
                 if (ambiguous != null
@@ -85,13 +92,6 @@ final class AcceptanceTable {
                     ambiguousAcceptancesByFindingId.put(finding.id(), ambiguous);
                     usedIds.add(id);
                 }
-            }
-            if (hasTwoDefects(finding)
-                    && finding.faults().size() > 0
-                    && ProblemGroups.findCounterFinding(finding, findings)
-                            .filter(this::isAccepted)
-                            .isEmpty()) {
-                ids.retainAll(List.of(finding.id(), ProblemGroups.computeOwnProblemId(finding)));
             }
             ids.stream()
                     .map(acceptancesById::get)
