@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -14,7 +13,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.WeakHashMap;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.meshfile.MeshFile;
@@ -195,12 +193,10 @@ public sealed interface TargetSpec {
             return new HttpServices(file.toString(), TextFile.read(file), directory.toString());
         }
 
-        /** Returns the services file, if this machine has it and its text is no longer {@link #text}. */
-        public Optional<Path> findChangedFile() {
-            return Optional.of(Path.of(directory)
-                            .resolve(Objects.requireNonNull(Path.of(sourceName).getFileName())))
-                    .filter(file ->
-                            Files.isRegularFile(file) && !TextFile.read(file).equals(text));
+        /** Returns the path from which {@link #text} was read. */
+        public Path resolveFile() {
+            return Path.of(directory)
+                    .resolve(Objects.requireNonNull(Path.of(sourceName).getFileName()));
         }
 
         @Override

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.ldfi.meshfile.TextFile;
 import org.ldfi.model.InputException;
 import org.ldfi.targets.TargetSpec;
 import tools.jackson.databind.JsonNode;
@@ -37,6 +38,9 @@ public record TargetRegistry(ClusterDirectory directory) {
             writeSpec(getCopy(name, previous.computeDigest()), previous);
         }
         writeSpec(getCopy(name, spec.computeDigest()), spec);
+        if (spec instanceof TargetSpec.HttpServices) {
+            Files.writeString(getHostMarker(name, spec), "");
+        }
         writeSpec(file, spec);
     }
 
@@ -58,10 +62,15 @@ public record TargetRegistry(ClusterDirectory directory) {
     public Optional<TargetSpec> findCurrentSpec(String name) {
         Optional<TargetSpec> spec = findSpec(name);
         if (spec.orElse(null) instanceof TargetSpec.HttpServices services) {
-            services.findChangedFile().ifPresent(file -> {
-                throw new InputException(file + " has changed since target '" + name
-                        + "' was registered; run 'ldfi cluster register-target' again on each machine");
-            });
+            Path file = services.resolveFile();
+            boolean isPresent = Files.isRegularFile(file);
+            // A machine that has only a copy of the registration, or none of the code, needs no services file.
+            if (isPresent
+                    ? !TextFile.read(file).equals(services.text())
+                    : Files.isDirectory(Path.of(services.directory())) && Files.exists(getHostMarker(name, services))) {
+                throw new InputException(file + (isPresent ? " has changed" : " has been deleted") + " since target '"
+                        + name + "' was registered; run 'ldfi cluster register-target' again on each machine");
+            }
         }
         return spec;
     }
@@ -78,6 +87,11 @@ public record TargetRegistry(ClusterDirectory directory) {
     private Path getCopy(String name, String digest) {
         UUID key = UUID.nameUUIDFromBytes((name + " " + digest).getBytes(StandardCharsets.UTF_8));
         return directory.getTargetsDirectory().resolve("versions").resolve(key + SUFFIX);
+    }
+
+    /** Returns the file whose presence shows that {@code spec} was registered on this machine, even if the directory is shared or copied. */
+    private Path getHostMarker(String name, TargetSpec spec) {
+        return Path.of(getCopy(name, spec.computeDigest()) + "." + LocalHost.findHostName());
     }
 
     private static Optional<TargetSpec> readSpec(Path file) {

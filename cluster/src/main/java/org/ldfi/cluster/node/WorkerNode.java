@@ -1,9 +1,7 @@
 package org.ldfi.cluster.node;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -17,6 +15,7 @@ import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.worker.WorkerOptions;
 import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.LocalHost;
 import org.ldfi.cluster.config.TargetRegistry;
 import org.ldfi.cluster.embedded.LocalWorker;
 import org.ldfi.cluster.embedded.RecordingWorkerService;
@@ -122,18 +121,7 @@ public record WorkerNode(
 
     static String findMachineId() throws IOException {
         return MachineIds.formatId(
-                findHostName(),
+                LocalHost.findHostName(),
                 Files.isReadable(BOOT_ID_FILE) ? Files.readString(BOOT_ID_FILE).strip() : "");
-    }
-
-    private static String findHostName() {
-        try {
-            return InetAddress.getLocalHost().getHostName();
-        } catch (UnknownHostException exception) {
-            LOGGER.warn(
-                    "this machine's name does not resolve, so only a Linux boot id tells it from other such machines: {}",
-                    exception.getMessage());
-            return "";
-        }
     }
 }
