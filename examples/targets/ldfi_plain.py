@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from ldfi_target import Encoder, Span, identify_build
+from ldfi_target import Encoder, Span, identify_build, write_answer
 
 LATENCY_MS = 1
 Json = dict[str, Any]
@@ -230,4 +230,4 @@ def serve_handlers(
             answer = {"traces": [answer_invocation(invocation) for (invocation,) in message["sessions"]]}
         else:
             answer = answer_invocation(message) | declarations
-        print(json.dumps({"id": message["id"], **build, **answer}), flush=True)
+        write_answer({"id": message["id"], **build, **answer})

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
-from ldfi_target import Encoder, Span, identify_build
+from ldfi_target import Encoder, Span, identify_build, write_answer
 
 LATENCY_MS = 1
 CLIENT = ""
@@ -122,4 +122,4 @@ def serve_handlers(handlers: dict[str, Handler], version: str, offers_probes: bo
             answer = {"traces": [trace_run(handlers, session[0], version) for session in message["sessions"]]}
         else:
             answer = {**trace_run(handlers, message, version), "structured_probes": offers_probes}
-        print(json.dumps({"id": message["id"], **build, **answer}), flush=True)
+        write_answer({"id": message["id"], **build, **answer})

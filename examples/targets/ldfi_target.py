@@ -4,6 +4,7 @@ import ast
 import hashlib
 import importlib.util
 import json
+import os
 import sys
 import sysconfig
 from collections.abc import Callable, Iterator
@@ -15,6 +16,23 @@ STANDARD_ROOTS = [
     Path(sysconfig.get_path(name, vars={"platbase": sys.base_exec_prefix})).resolve()
     for name in ("stdlib", "platstdlib")
 ]
+OPENED_PATHS: list[str] = []
+
+
+def record_open(event: str, arguments: tuple[Any, ...]) -> None:
+    """An audit hook. The `arguments` of the event "open" are a path or descriptor, a mode and flags."""
+    if event == "open" and not isinstance(arguments[0], int) and not arguments[2] & os.O_WRONLY:
+        OPENED_PATHS.append(str(Path(os.fsdecode(arguments[0])).absolute()))
+
+
+sys.addaudithook(record_open)
+
+
+def write_answer(answer: dict[str, Any]) -> None:
+    """Prints `answer` with the data files that were read since the previous one. `source_digest` covers the code."""
+    paths = sorted({path for path in OPENED_PATHS if path.isprintable() and not path.endswith((".py", ".pyc"))})
+    OPENED_PATHS.clear()
+    print(json.dumps({**answer, "read_files": paths} if paths else answer), flush=True)
 
 
 @dataclass(frozen=True)
@@ -159,4 +177,4 @@ def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str
             "attributes_traced": True,
             "spans": [encoder.encode_span(span, parent) for span, parent in root.walk_tree()],
         }
-        print(json.dumps(answer), flush=True)
+        write_answer(answer)

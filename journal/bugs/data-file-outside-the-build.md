@@ -2,7 +2,11 @@
 
 - **Found by:** a model, by reading the code.
 - **Symptom:** A target read `rules.py.txt`, which no command names. The resume kept the results of its old content.
-- **Cause:** Only named files, and nearby files with the suffix of code or configuration, are compared. A cluster compares only the named ones.
-- **Fix:** **Open.** JSON, CSV and configuration files [now count](python-target-resumes-over-changed-config.md). Counting every nearby file would take notes and outputs for code, and still miss a file elsewhere or a database.
-- **Test:** `ReportKnownIssuesTest.campaignDoesNotResumeOverAChangedDataFileThatNoCommandNames`.
-- **Cost:** None.
+- **Cause:** Only named files, and nearby files with the suffix of code or [configuration](python-target-resumes-over-changed-config.md), were compared.
+- **Fix:** The Python libraries, whose default `version` is ldfi's own promise, report each file that the process opens, through an audit hook. Its checksum is pinned before that
+  answer is stored, so a local resume also notices a file that only faults reach.
+- **Open:** Other languages, child processes, services and clusters rely on the `version` or `build_id` that the user gives. Counting every nearby file would take notes and outputs for code, and
+  still miss a file elsewhere. A cluster would compare files such as `/etc/hostname` between its machines. In general no fix exists: ldfi cannot see what a container or a remote
+  server reads, and only running every experiment again shows that none has changed.
+- **Test:** `ChangingTargetTest.aCampaignDoesNotResumeOverAChangedFileThatOnlyARunWithFaultsHasRead`; `ReportKnownIssuesTest.campaignDoesNotResumeOverAChangedDataFileThatIsNeitherNamedNorReported` for the rest.
+- **Cost:** An optional field, `read_files`, in the target protocol, and one synced write for each answer with a new file.

@@ -31,15 +31,23 @@ final class BuildPin {
     private static final int FORMAT_VERSION = 4;
 
     private final boolean isCommand;
+    private final BuildWatch watch;
     private final Content content;
 
-    private record Content(int formatVersion, @Nullable String targetVersion, Map<String, String> checksums) {}
+    /** {@code readChecksums} are those of the files that the target has read in any run so far, by their paths. */
+    private record Content(
+            int formatVersion,
+            @Nullable String targetVersion,
+            Map<String, String> checksums,
+            Map<String, String> readChecksums) {}
 
     /** Pins the present build, which has just reported {@code version}. */
     BuildPin(TargetSpec spec, BuildWatch watch, @Nullable String version) {
         this.isCommand = spec instanceof TargetSpec.Command;
+        this.watch = watch;
         watch.checkBuild(version == null);
-        this.content = new Content(FORMAT_VERSION, version, version == null ? Map.of() : watch.computeAllChecksums());
+        this.content = new Content(
+                FORMAT_VERSION, version, version == null ? Map.of() : watch.computeAllChecksums(), Map.of());
     }
 
     /** Moves the results of {@code writer} aside unless they may be reused. A verdict on other services is refused. */
@@ -67,8 +75,13 @@ final class BuildPin {
                 + Formats.quotePath(writer.archiveCampaign()) + ".");
     }
 
-    /** Stores the pin beside the results of a search, before that saves any. */
+    /** Stores the pin beside the results of a search, before that saves any, and again before a result that has read another file. */
     void writePin(Path stateDirectory) {
+        watch.setReadListener(checksums -> writeContent(
+                stateDirectory, new Content(FORMAT_VERSION, content.targetVersion(), content.checksums(), checksums)));
+    }
+
+    private static void writeContent(Path stateDirectory, Content content) {
         try {
             SyncedFiles.writeFile(
                     Files.createDirectories(stateDirectory).resolve(PIN_FILE),
@@ -97,7 +110,10 @@ final class BuildPin {
         } catch (JacksonException e) {
             pinned = null;
         }
-        if (pinned == null || pinned.checksums() == null || pinned.formatVersion() != FORMAT_VERSION) {
+        if (pinned == null
+                || pinned.checksums() == null
+                || pinned.readChecksums() == null
+                || pinned.formatVersion() != FORMAT_VERSION) {
             return pinFile + " is damaged";
         }
         if (!Objects.equals(pinned.targetVersion(), content.targetVersion())) {
@@ -105,9 +121,15 @@ final class BuildPin {
                     + content.targetVersion() + "'";
         }
         Map<String, String> checksums = pinned.checksums();
-        return Stream.concat(checksums.keySet().stream(), content.checksums().keySet().stream())
+        Stream<String> changedNames = Stream.concat(checksums.keySet().stream(), content.checksums().keySet().stream())
                 .filter(name ->
-                        !Objects.equals(checksums.get(name), content.checksums().get(name)))
+                        !Objects.equals(checksums.get(name), content.checksums().get(name)));
+        Stream<String> changedPaths = pinned.readChecksums().entrySet().stream()
+                .filter(entry -> !BuildWatch.computeChecksum(entry.getKey()).equals(entry.getValue()))
+                .map(Map.Entry::getKey);
+        // The runs that read these files do not run again, so the next pin must keep them.
+        watch.recordReadFiles(pinned.readChecksums().keySet());
+        return Stream.concat(changedNames, changedPaths)
                 .map(name -> name + " has changed")
                 .findFirst()
                 .orElse(null);

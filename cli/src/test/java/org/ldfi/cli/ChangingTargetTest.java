@@ -99,6 +99,26 @@ class ChangingTargetTest {
         assertResumesUntilChange("python3 -B " + script, Files.writeString(directory.resolve(name), "1"));
     }
 
+    @Test
+    void aCampaignDoesNotResumeOverAChangedFileThatOnlyARunWithFaultsHasRead() throws IOException {
+        Path file = Files.writeString(directory.resolve("fallback.dat"), "1");
+        Path script = Files.writeString(
+                Files.createDirectory(directory.resolve("target")).resolve("main.py"), """
+                from ldfi_plain import serve_handlers
+
+                def run_client(client):
+                    if client.call_instance("pay", "bank.0", 50) != "ok":
+                        open("%s").close()
+                    return "pass"
+
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"})
+                """.formatted(file));
+        String command = "PYTHONPATH=examples/targets python3 -B " + script;
+        runCampaign(command, "--max-experiments=2").assertExitCode(ExitCode.INCOMPLETE);
+
+        assertResumesUntilChange(command, file);
+    }
+
     @ParameterizedTest
     @CsvSource({"true, is damaged", "false, another release"})
     void aCampaignDoesNotResumeWithADamagedOrMissingPin(boolean isDamaged, String expectedMessage) throws IOException {

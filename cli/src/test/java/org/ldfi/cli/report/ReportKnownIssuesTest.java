@@ -56,13 +56,14 @@ class ReportKnownIssuesTest {
 
     @Test
     @ExpectedFailure
-    void campaignDoesNotResumeOverAChangedDataFileThatNoCommandNames() {
+    void campaignDoesNotResumeOverAChangedDataFileThatIsNeitherNamedNorReported() {
         Path program = campaigns.writeFile("rules.py", """
+                import subprocess
                 from ldfi_plain import serve_handlers
 
                 def run_client(context):
                     context.call_instance("pay", "bank.0", 50)
-                    return open(__file__ + ".txt").read()
+                    return subprocess.check_output(["cat", __file__ + ".txt"], text=True)
 
                 serve_handlers({"client": run_client, "bank": lambda context: "ok"})
                 """);

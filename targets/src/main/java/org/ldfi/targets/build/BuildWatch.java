@@ -1,5 +1,10 @@
 package org.ldfi.targets.build;
 
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +18,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.BuildChangedException;
@@ -31,6 +38,8 @@ public final class BuildWatch {
     /** Twice the longest tick of the clock from which Linux takes modification times. */
     private static final long CLOCK_TICK_MS = 20;
 
+    private static final String SQLITE_HEADER = "SQLite format 3\0";
+
     private final List<ShellCommand> commands;
     private final List<ShellCommand> otherCommands;
     private final List<Path> codeDirectories;
@@ -42,6 +51,8 @@ public final class BuildWatch {
     private final Map<Path, Long> startTimesMs = new HashMap<>();
 
     private final Set<Path> rewrittenFiles = new HashSet<>();
+    private final Map<String, String> readChecksums = new TreeMap<>();
+    private Consumer<Map<String, String>> readListener = checksums -> {};
     private volatile int generation;
     private boolean watchesNamedFiles;
     private boolean watchesCode;
@@ -72,7 +83,8 @@ public final class BuildWatch {
 
     /**
      * Returns whether the answer of a process of {@code startGeneration} counts; otherwise a new process must give it. A file that has
-     * changed during the first start may be a deployment that the process missed. It is output only if the next start writes it too.
+     * changed during the first start may be a deployment that the process missed. It is output only if the next start writes it too,
+     * or if it is a database, which a migration writes only once.
      */
     public synchronized boolean confirmStart(int startGeneration) {
         if (startGeneration == generation && !watchesNamedFiles) {
@@ -111,6 +123,32 @@ public final class BuildWatch {
         if (change == null && firstId != null && !firstId.equals(id)) {
             change = describeChange(name) + ": it was '" + firstId + "' and is '" + id + "'";
         }
+    }
+
+    /** Records the checksums of the inputs among {@code paths}, which the target has read. Call it before its answer is stored. */
+    public synchronized void recordReadFiles(Collection<String> paths) {
+        Map<String, String> newChecksums = paths.stream()
+                .distinct()
+                .filter(name -> !readChecksums.containsKey(name)
+                        && NamedPaths.isPossibleInput(name, new File(name))
+                        && isInput(Path.of(name)))
+                .collect(Collectors.toMap(name -> name, BuildWatch::computeChecksum));
+        if (!newChecksums.isEmpty()) {
+            Map<String, String> checksums = new TreeMap<>(readChecksums);
+            checksums.putAll(newChecksums);
+            readListener.accept(checksums);
+            readChecksums.putAll(newChecksums);
+        }
+    }
+
+    /** Passes the checksums of all files that the target has read to {@code listener}, now and whenever it reads another. */
+    public synchronized void setReadListener(Consumer<Map<String, String>> listener) {
+        readListener = listener;
+        listener.accept(readChecksums);
+    }
+
+    public static String computeChecksum(String path) {
+        return new File(path).exists() ? new FileChecksum(Path.of(path)).getValue() : "absent";
     }
 
     /**
@@ -186,9 +224,19 @@ public final class BuildWatch {
         long modificationTimeMs = path.toFile().lastModified();
         Long startTimeMs = startTimesMs.get(path);
         return Files.isRegularFile(path)
+                && !(rewrittenFiles.contains(path) && isDatabase(path))
                 && (startTimeMs == null
                         ? modificationTimeMs <= creationTimeMs || modificationTimeMs > System.currentTimeMillis()
                         : modificationTimeMs == startTimeMs);
+    }
+
+    private static boolean isDatabase(Path path) {
+        try (InputStream input = new FileInputStream(path.toFile())) {
+            return SQLITE_HEADER.equals(
+                    new String(input.readNBytes(SQLITE_HEADER.length()), StandardCharsets.US_ASCII));
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private static String describeChange(String name) {

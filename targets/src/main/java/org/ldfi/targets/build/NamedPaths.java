@@ -36,12 +36,16 @@ final class NamedPaths {
             for (String name : listNames(command.text())) {
                 // Unlike Path, File accepts a word that the locale cannot encode.
                 File file = new File(resolveName(command.workingDirectory().toString(), name));
-                if (!name.endsWith(".log") && !KERNEL_PATH.matcher(name).matches() && file.exists()) {
+                if (isPossibleInput(name, file)) {
                     pathsByName.put(name, file.toPath().normalize());
                 }
             }
         }
         return pathsByName;
+    }
+
+    static boolean isPossibleInput(String name, File file) {
+        return !name.endsWith(".log") && !KERNEL_PATH.matcher(name).matches() && file.exists();
     }
 
     /** A {@code cd} may be in a subshell, so a word is resolved against every earlier directory. */

@@ -11,14 +11,16 @@ import org.ldfi.model.Evidence;
  * @param offersProbes whether the target has said that it runs probes, and its evidence is plain
  * @param traces for a probe, the evidence of each traced invocation
  * @param sourceDigest what identifies the target's code beside its version, if it reports that
+ * @param readFiles the absolute paths of the files that the target has read since its previous answer
  */
 public record Answer(
         long id,
         Evidence evidence,
         boolean offersProbes,
         List<Evidence> traces,
-        @Nullable String sourceDigest) {
+        @Nullable String sourceDigest,
+        List<String> readFiles) {
     public Answer(long id, Evidence evidence) {
-        this(id, evidence, false, List.of(), null);
+        this(id, evidence, false, List.of(), null, List.of());
     }
 }

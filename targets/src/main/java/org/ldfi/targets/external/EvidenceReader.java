@@ -5,6 +5,7 @@ import static org.ldfi.targets.external.JsonValues.readBoolean;
 import static org.ldfi.targets.external.JsonValues.readFieldName;
 import static org.ldfi.targets.external.JsonValues.readLong;
 import static org.ldfi.targets.external.JsonValues.readString;
+import static org.ldfi.targets.external.JsonValues.readStrings;
 import static org.ldfi.targets.external.JsonValues.requireField;
 
 import java.nio.ByteBuffer;
@@ -76,6 +77,7 @@ public final class EvidenceReader {
         String reason = null;
         String version = null;
         String sourceDigest = null;
+        List<String> readFiles = List.of();
         String nondeterminism = null;
         boolean structured = false;
         boolean attributesTraced = false;
@@ -87,6 +89,7 @@ public final class EvidenceReader {
                 case "reason" -> reason = readString(json, field);
                 case "version" -> version = readString(json, field);
                 case "source_digest" -> sourceDigest = readString(json, field);
+                case "read_files" -> readFiles = readStrings(json, field);
                 case "nondeterminism" -> nondeterminism = readString(json, field);
                 case "structured" -> structured = readBoolean(json, field);
                 case "attributes_traced" -> attributesTraced = readBoolean(json, field);
@@ -107,7 +110,8 @@ public final class EvidenceReader {
                         passed, reason, version, structured, attributesTraced, spans, nondeterminism, null, promises),
                 structured ? offersStructuredProbes : offersProbes,
                 traces,
-                sourceDigest);
+                sourceDigest,
+                readFiles);
     }
 
     private static Promises readPromises(JsonParser json) throws MalformedAnswerException {

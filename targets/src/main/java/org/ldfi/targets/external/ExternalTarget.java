@@ -100,6 +100,7 @@ public final class ExternalTarget implements Target {
         if (answer.sourceDigest() != null) {
             buildWatch.recordId("source_digest", answer.sourceDigest());
         }
+        buildWatch.recordReadFiles(answer.readFiles());
         return answer;
     }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.BuildChangedException;
 import org.ldfi.targets.external.ProcessTree;
 import org.ldfi.targets.external.ShellCommand;
@@ -136,6 +137,40 @@ class BuildWatchTest {
         Files.writeString(file, "flushed at the exit");
 
         assertThat(hasChanged(watch)).isEqualTo(isInput);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SQLite format 3, true, false", "SQLite format 3, false, true", "rules, true, true"})
+    void aDatabaseThatOnlyTheFirstStartWritesIsOutput(String header, boolean isWrittenAtStart, boolean isInput)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve("outbox.db"), header + "\0old");
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        BuildWatch watch = createWatch("run outbox.db");
+        int generation = watch.beginStart();
+        if (isWrittenAtStart) {
+            Files.writeString(file, header + "\0migrated");
+        }
+        assertThat(watch.confirmStart(generation)).isEqualTo(!isWrittenAtStart);
+        assertThat(watch.confirmStart(watch.beginStart())).isTrue();
+
+        Files.writeString(file, header + "\0migrated, with a row");
+
+        assertThat(hasChanged(watch)).isEqualTo(isInput);
+    }
+
+    @Test
+    @ExpectedFailure
+    void aNamedFileThatOnlyRunsWithFaultsWriteIsOutput() throws IOException {
+        Path file = writeOldFile("outbox.txt");
+        BuildWatch watch = createWatch("run outbox.txt");
+        watch.checkBuild(false);
+
+        try (ProcessTree target =
+                ProcessTree.start(new ProcessBuilder("sh", "-c", "echo row >>" + file + "; echo; read -r line"))) {
+            target.getProcess().inputReader().readLine();
+
+            assertThat(hasChanged(watch)).isFalse();
+        }
     }
 
     private BuildWatch createWatch(String command) {
