@@ -1,10 +1,10 @@
-# An accepted lost trace context or exit hid a failed check (open for exits)
+# An accepted lost trace context or exit hid a failed check
 
 - **Found by** an independent model tester.
 - **How it showed.** A night with a new double charge exited with 0, and no file mentioned it.
-- **Cause.** The check ran after a failed response, but not after a call without trace context or an exit.
-- **Fix.** It also runs after such a call. Its reason joins that of the missing evidence, and so changes the finding's id.
-- **Test.** `CombinedFailuresIT.aViolationBesideALostTraceContextHasItsOwnId`.
-- **Cost.** Such a finding gets a new id if its check fails.
-- **Open.** A check that asks the exited process fails with it, and an exit shows now in the run and now in its window. The same rule would so give one defect two ids, and was not tried.
-  A call that loses its context only in the window also ends the checks. `aViolationBesideAnExitHasItsOwnId` is the expected failure.
+- **Cause.** An exit, a call without trace context, a failed later request or a handler that did not end skipped the check, or ended its repeats.
+- **Fix.** Such a set runs again on a new system, and the check runs at the end of the window. An instance that exits is restarted once, since the check may ask it. So it does not
+  matter whether the first failure showed in the run or in its window. The violation joins the reason, and is the `result` of the cause.
+- **A race that the test found.** An exit during the first check was reported as that check's connection error. ldfi now looks for an exit after a failed check too.
+- **Test.** `CombinedFailuresIT`. The handler that does not end has no test.
+- **Cost.** With a check, such a set takes one more window, or `repeats` of them if the check fails. It then has a new id.

@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.ldfi.cli.report.ShowCommand;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.Results;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.report.compare.Comparison;
@@ -109,8 +110,12 @@ final class ReplayCommand extends Subcommand {
     private static boolean differsOnlyInCounts(FindingRecord finding, Judgement judgement) {
         String storedReason = maskNumbers(Secrets.maskCredentials(finding.reason()));
         String reason = maskNumbers(judgement.reason());
-        // A failed response has come back even if a further failure follows it.
-        return judgement.isRealTime() && (reason.equals(storedReason) || reason.endsWith(" (" + storedReason + ")"));
+        // A failure has come back even if a further failure follows it.
+        String firstReason = reason.split(Results.LATER_CHECK_SEPARATOR, 2)[0];
+        return judgement.isRealTime()
+                && (reason.equals(storedReason)
+                        || firstReason.equals(storedReason)
+                        || firstReason.endsWith(" (" + storedReason + ")"));
     }
 
     private static String maskNumbers(String reason) {

@@ -14,6 +14,9 @@ public final class Results {
     /** The result of the root if the check command of real services reports a violation. */
     public static final String CHECK_FAILED = "check failed";
 
+    /** In the reason of a run on real services, precedes the violation that the check reported after another failure. */
+    public static final String LATER_CHECK_SEPARATOR = "; the check then failed: ";
+
     /** Starts the root's result if the entry of a mesh has an unexpected result, and no counter exceeds its maximum. */
     public static final String ENTRY_PREFIX = "entry ";
 

@@ -32,8 +32,9 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
     }
 
     static ProblemKey of(Cause cause) {
+        String calls = ExitCauses.isExit(cause) ? Objects.toString(cause.endpoint(), "") : "";
         return ofOrigin(cause)
-                .withResult(ExitCauses.isExit(cause) ? Objects.toString(cause.endpoint(), "") : cause.result());
+                .withResult(calls + (calls.isEmpty() || cause.result().isEmpty() ? "" : "; ") + cause.result());
     }
 
     ProblemKey withResult(String newResult) {

@@ -3,24 +3,86 @@ package org.ldfi.targets.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.ldfi.ExpectedFailure;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.report.problem.ProblemGroups;
+import org.ldfi.report.store.FindingRecord;
 
 /** A run that also violates the check must have another finding id, or the acceptance of its first failure hides the violation. */
 @Execution(ExecutionMode.CONCURRENT)
 class CombinedFailuresIT extends CampaignTestBase {
+    private static final Path PROGRAM = Path.of("cli/src/test/resources/org/ldfi/targets/http/combined_failures.py")
+            .toAbsolutePath();
+
     @Test
     void aViolationBesideALostTraceContextHasItsOwnId() throws IOException {
         assertThat(findId("untraced_fallback", true)).isNotEqualTo(findId("untraced_fallback", false));
     }
 
     @Test
-    @ExpectedFailure
     void aViolationBesideAnExitHasItsOwnId() throws IOException {
         assertThat(findId("late_exit", true)).isNotEqualTo(findId("late_exit", false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"violation exit", "late violation exit", "late untraced violation", "outage late violation"})
+    void anAcceptedFailureDoesNotCoverAViolationUnderTheSameFaults(String effects) throws IOException {
+        runEffects("monday", effects.replace("violation", "")).assertExitCode(ExitCode.FINDINGS);
+        FindingRecord finding = readResult("monday").findings().get(0);
+        assertThat(finding.reason()).doesNotContain("check");
+        String entry = "{id: '%s', reason: Known., owner: shop, expires: 2999-01-01}";
+        Path accepted = Files.writeString(
+                directory.resolve("accepted.yaml"),
+                "{version: 1, accepted: "
+                        + List.of(
+                                entry.formatted(finding.id()),
+                                entry.formatted(ProblemGroups.computeOwnProblemId(finding)))
+                        + "}");
+
+        runEffects("tuesday", effects, "--baseline=" + directory.resolve("monday"), "--accepted=" + accepted)
+                .assertExitCode(ExitCode.FINDINGS);
+
+        FindingRecord combined = readResult("tuesday").findings().get(0);
+        // A late violation may be seen before the other failure.
+        assertThat(combined.reason()).endsWith("was charged twice");
+        if (effects.equals("violation exit")) {
+            assertThat(combined.reason())
+                    .isEqualTo(finding.reason() + "; the check then failed: order _ was charged twice");
+            CommandResult.runLdfi("replay", directory.resolve("tuesday"), combined.id())
+                    .assertExitCode(ExitCode.OK);
+            CommandResult.runLdfi(
+                            "replay",
+                            directory.resolve("monday"),
+                            finding.id(),
+                            "--services",
+                            directory.resolve("system/services.yaml"))
+                    .assertExitCode(ExitCode.OK);
+        }
+    }
+
+    /** The check reads the state through the service that has the {@code effects}. */
+    private CommandResult runEffects(String outputName, String effects, String... options) throws IOException {
+        String services = """
+                  front: {start: 'exec python3 -S %s %s'}
+                  store: {start: 'exec python3 -S %1$s'}
+                copies: 1
+                expect: {command: '! (curl -sS "$FRONT_URL/violation?id=$LDFI_RUN_ID" 2>&1; echo) | grep -v "^ok"'}
+                """.formatted(PROGRAM, effects);
+        return runCampaign(
+                outputName,
+                services,
+                Stream.concat(Stream.of("--fault-kinds=error"), Stream.of(options))
+                        .toArray(String[]::new));
     }
 
     private String findId(String role, boolean hasViolation) throws IOException {

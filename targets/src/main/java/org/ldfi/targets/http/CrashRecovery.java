@@ -8,15 +8,20 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.InputException;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ends the crash of the instances that the proxies have disconnected. At first their processes resume, since a check may read their
  * memory. A real crash would have lost that memory, so a run is repeated with a restart if it may have decided the outcome. Thread-safe.
  */
 final class CrashRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CrashRecovery.class);
+
     private final Set<RecoveryKey> restartKeys = new HashSet<>();
 
     private final Map<SystemCopy, Map<RecoveryKey, Resume>> resumesByCopy = new HashMap<>();
@@ -79,6 +84,26 @@ final class CrashRecovery {
                 copy.markUnhealthy();
                 throw new DisturbedRunException();
             }
+        }
+    }
+
+    /** Restarts the instances that have exited by themselves, as a supervisor would, unless they are in {@code restartedNames}, and adds them there. */
+    static void restartExitedInstances(SystemCopy copy, Set<String> restartedNames)
+            throws IOException, InterruptedException {
+        List<Instance> exited = copy.getDeployment().instances().stream()
+                .filter(instance -> !restartedNames.contains(instance.name()) && hasExited(copy, instance))
+                .toList();
+        if (exited.isEmpty() || copy.getProcesses().findProcessFailure() == null) {
+            return;
+        }
+        exited.forEach(instance -> restartedNames.add(instance.name()));
+        try {
+            restartInstances(copy, exited);
+        } catch (InputException e) {
+            // The state that the run has left can prevent the start, which is no error in the set-up.
+            LOGGER.debug("{}", e.getMessage());
+        } finally {
+            copy.markUnhealthy();
         }
     }
 

@@ -230,9 +230,10 @@ final class ExperimentJudge {
         LateWorkWatch.LateFailure late = decision.isPass() || decision.flakiness() != null
                 ? lateWork.watchPasses(trial, baseline, runs.samples())
                 : null;
+        FailedResponseWatch failureWatch = new FailedResponseWatch(bed, lateWork, trial, baseline);
         if (late != null && (decision.isPass() || late.decision().flakiness() == null)) {
             bed.interference.addAnswer(trial.knowledge(), trial.experiment(), late.decision(), late.watch());
-            return late.decision();
+            return failureWatch.addSkippedCheck(late.decision(), late.watch().mode());
         }
         for (Fault fault : runs.unfiredFaults()) {
             if (lateWork.delayedRuns.hasMissedFault(trial.experiment(), fault)) {
@@ -240,7 +241,7 @@ final class ExperimentJudge {
             }
         }
         bed.interference.addAnswer(trial.knowledge(), trial.experiment(), decision, null);
-        return new FailedResponseWatch(bed, lateWork, trial, baseline).refineDecision(decision);
+        return failureWatch.refineDecision(decision);
     }
 
     /** Ends {@code trial} if it proves to have a fault, such as {@code fault}, whose call has another name in this process. */

@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,28 +25,65 @@ import org.ldfi.targets.http.RunExecutor.RunMode;
 
 /**
  * Follows a failed response by the window for late work. An exit, a failed check or a failed later request in that window is another
- * defect, which the acceptance of the response must not cover.
+ * defect, which the acceptance of the response must not cover. A failure that has skipped the check gets such a window for the check alone.
  */
 record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Baseline baseline) {
     /** Ends a watch whose runs keep being void. */
     private static final int MAX_VOID_COUNT = 2 * RepeatPolicy.MAJORITY_RUN_COUNT;
 
+    /** One window on a new system. Returns its run with the failure that it has shown, or null. */
+    private interface Window {
+        @Nullable
+        Observation findFailure(Lease lease, boolean isWholeSystem)
+                throws DisturbedRunException, TargetException, IOException, InterruptedException;
+    }
+
     /** Returns {@code decision}, or the further failure that follows its failed response in {@code repeats} windows. */
     Decision refineDecision(Decision decision) throws TargetException, IOException, InterruptedException {
-        if (decision.flakiness() != null || !needsWatch(decision.sample().run())) {
+        int phase = decision.sample().phase();
+        Decision further = decision.flakiness() != null
+                        || !needsWatch(decision.sample().run())
+                ? null
+                : repeatWindow(phase, (lease, isWholeSystem) -> findFurtherFailure(lease, phase, isWholeSystem));
+        return addSkippedCheck(Objects.requireNonNullElse(further, decision), RunMode.JUDGED);
+    }
+
+    /** If the failure of {@code decision}, in a run of {@code mode}, came before the last check, adds the violation that this check reports. */
+    Decision addSkippedCheck(Decision decision, RunMode mode)
+            throws TargetException, IOException, InterruptedException {
+        Sample sample = decision.sample();
+        Failure failure = sample.run().failure();
+        if (decision.flakiness() != null
+                || failure == null
+                || !failure.skipsCheck()
+                || bed.file.expectation().command() == null) {
             return decision;
         }
-        int phase = decision.sample().phase();
+        Decision violation = repeatWindow(
+                sample.phase(), (lease, isWholeSystem) -> findViolation(lease, sample.phase(), mode, isWholeSystem));
+        Failure checkFailure =
+                violation == null ? null : violation.sample().run().failure();
+        // A later request may have failed by the same violation.
+        if (checkFailure == null || failure.reason().endsWith(": " + checkFailure.reason())) {
+            return decision;
+        }
+        Failure combined = failure.withLaterCheck(checkFailure);
+        return new Decision(new Sample(sample.phase(), sample.run().withFailure(combined), sample.voidCause()), null);
+    }
+
+    /** Returns the failure that {@code window} shows {@code repeats} times, or null. */
+    private @Nullable Decision repeatWindow(int phase, Window window)
+            throws TargetException, IOException, InterruptedException {
         // Stateless instances restart only to rule out that a failure is the late work of another experiment.
         if (bed.file.services().stream().anyMatch(ServicesFile.Service::isStateless)
-                && performWatch(phase, false) == null) {
-            return decision;
+                && performWatch(window, false) == null) {
+            return null;
         }
         Experiment faultFree = trial.deriveExperiment(FaultSet.EMPTY);
         RunClassifier classifier = new RunClassifier(Set.of());
         List<Sample> samples = new ArrayList<>();
         while (samples.size() < bed.file.repeatCount() + MAX_VOID_COUNT) {
-            Observation run = performWatch(phase, true);
+            Observation run = performWatch(window, true);
             if (run == null) {
                 break;
             }
@@ -69,17 +107,16 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         samples.stream()
                 .filter(Sample::isCounted)
                 .findFirst()
-                .ifPresent(sample -> bed.notices.add(RunNotes.GAP_PREFIX + "only some failed responses under ["
+                .ifPresent(sample -> bed.notices.add(RunNotes.GAP_PREFIX + "only some failed runs under ["
                         + trial.experiment().faults() + "] were followed by a further failure: "
                         + Objects.requireNonNull(sample.run().failure()).reason()));
-        return decision;
+        return null;
     }
 
-    private @Nullable Observation performWatch(int phase, boolean isWholeSystem)
+    private @Nullable Observation performWatch(Window window, boolean isWholeSystem)
             throws TargetException, IOException, InterruptedException {
         return bed.withLease(
-                        LeaseKind.EXCLUSIVE,
-                        lease -> Optional.ofNullable(findFurtherFailure(lease, phase, isWholeSystem)))
+                        LeaseKind.EXCLUSIVE, lease -> Optional.ofNullable(window.findFailure(lease, isWholeSystem)))
                 .orElse(null);
     }
 
@@ -121,6 +158,30 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
             laterRun = other == null ? null : other.run();
         }
         return laterRun == null ? null : addResponse(run.withLaterFailure(laterRun), run);
+    }
+
+    /** Runs the experiment on a new system, and its check after the window, whatever fails before. The check may need an instance that exits. */
+    private @Nullable Observation findViolation(Lease lease, int phase, RunMode mode, boolean isWholeSystem)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        CopyDriver driver = new CopyDriver(trial, baseline, lease);
+        driver.restartInPhase(phase, isWholeSystem);
+        Observation run =
+                driver.executeRun(trial.experiment().faults(), mode == RunMode.JUDGED ? RunMode.PROBING : mode);
+        Set<String> restartedNames = new HashSet<>();
+        for (Duration elapsed = Duration.ZERO; ; elapsed = elapsed.plus(Trial.POLL_INTERVAL)) {
+            CrashRecovery.restartExitedInstances(lease.copy(), restartedNames);
+            if (elapsed.compareTo(bed.file.timing().lateWindow()) >= 0
+                    || bed.executor.checks.mayHaveExpired(trial.experiment(), elapsed)) {
+                break;
+            }
+            trial.awaitTime(Trial.POLL_INTERVAL);
+        }
+        Failure failure = bed.executor.crashRecovery.runCheck(
+                bed.executor.checks, lease.copy().getLatestCheck());
+        // The first failure, or its untraced calls, must not meet the next experiment.
+        lease.copy().markUnhealthy();
+        trial.checkCurrent();
+        return failure == null || failure.result() == null ? null : run.withFailure(failure);
     }
 
     /** Appends the reason of {@code responseRun}, so that the acceptance of the further failure does not cover another response. */

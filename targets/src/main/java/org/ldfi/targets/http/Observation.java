@@ -79,8 +79,25 @@ record Observation(
             }
             // A run that cannot be judged stays so, since its work may not have ended.
             return result == null
-                    ? new Failure(null, reason + "; the check then failed: " + checkFailure.reason(), remedy)
+                    ? withLaterCheck(checkFailure)
                     : new Failure(checkFailure.result(), checkFailure.reason() + " (" + reason + ")", remedy, this);
+        }
+
+        /** Returns this failure with the reason of {@code checkFailure}, which replaces that of an earlier check. */
+        Failure withLaterCheck(Failure checkFailure) {
+            String firstReason = reason.split(Results.LATER_CHECK_SEPARATOR, 2)[0];
+            return new Failure(
+                    result,
+                    firstReason + Results.LATER_CHECK_SEPARATOR + checkFailure.reason(),
+                    remedy,
+                    responseFailure);
+        }
+
+        /** Returns whether this failure ends a run or its window without the last check. */
+        boolean skipsCheck() {
+            return isUntraced()
+                    || LATER_REQUEST_FAILED.equals(result)
+                    || reason.endsWith(RunExecutor.UNFINISHED_HANDLER);
         }
 
         /** Returns whether no late work can change the outcome. */

@@ -36,6 +36,7 @@ import tools.jackson.core.JsonPointer;
 /** Performs one run: it resets the system, sends the request, waits for all work to end and checks the outcome. */
 final class RunExecutor {
     static final String UNTRACED_CALL = "a call arrived without the request's trace context: ";
+    static final String UNFINISHED_HANDLER = " had not ended at the request's timeout";
 
     private static final int MAX_LISTED_CALL_COUNT = 5;
 
@@ -185,6 +186,12 @@ final class RunExecutor {
                 // Accepting a failed response or a lost trace context must not also accept the state that it leaves.
                 checkFailure = crashRecovery.runCheck(checks, runCheck);
             }
+            Failure exit = checkFailure == null ? null : findUntracedFailure(lease, null, List.of());
+            if (exit != null) {
+                // An exit during the check may be why it has failed.
+                failure = exit;
+                checkFailure = null;
+            }
             List<Instance> lateSenders = endFaults(copy, run, new RecoveryKey(experiment, checkFailure != null));
             if (checkFailure != null && resendingInstances.isEmpty()) {
                 resendingInstances = lateSenders;
@@ -205,7 +212,7 @@ final class RunExecutor {
             crashRecovery.requireRestarts(copy);
             resendingInstances.stream().map(CrashRecovery::describeGap).forEach(trial.bed().names.traffic::addGap);
         }
-        copy.setPassedCheck(Objects.equals(failure, transcript.failure()) ? runCheck : null);
+        copy.setLatestCheck(runCheck, Objects.equals(failure, transcript.failure()));
         return createObservation(transcript, faults, failure);
     }
 
@@ -452,7 +459,7 @@ final class RunExecutor {
                 ? null
                 : new Failure(
                         null,
-                        "the handler of " + record.getUnfinishedPath() + " had not ended at the request's timeout",
+                        "the handler of " + record.getUnfinishedPath() + UNFINISHED_HANDLER,
                         "raise the request's timeout_ms");
     }
 

@@ -5,6 +5,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -49,7 +50,8 @@ final class SystemCopy implements AutoCloseable {
     private volatile boolean isUnused;
     private volatile int startGeneration;
     private volatile long readyNanos;
-    private volatile CheckRunner.@Nullable Check passedCheck;
+    private volatile CheckRunner.@Nullable Check latestCheck;
+    private volatile boolean hasPassedCheck;
 
     /** Reserves the ports. {@code needsPrepare} says whether the first start must run the {@code prepare} command. */
     SystemCopy(ServicesFile file, CallNames names, HttpClient client, Path revocationFile, boolean needsPrepare)
@@ -204,11 +206,17 @@ final class SystemCopy implements AutoCloseable {
 
     /** Returns the check of the latest run, or null if more than the response of that run failed. */
     CheckRunner.@Nullable Check getPassedCheck() {
-        return passedCheck;
+        return hasPassedCheck ? latestCheck : null;
     }
 
-    void setPassedCheck(CheckRunner.@Nullable Check check) {
-        passedCheck = check;
+    /** Returns the check of the latest run, even if that run did not get as far. */
+    CheckRunner.Check getLatestCheck() {
+        return Objects.requireNonNull(latestCheck);
+    }
+
+    void setLatestCheck(CheckRunner.Check check, boolean hasPassed) {
+        latestCheck = check;
+        hasPassedCheck = hasPassed;
     }
 
     /** Returns the URL for a step of the client. If {@code faults} crash its instance, that refuses only the calls of services. */
