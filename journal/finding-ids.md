@@ -31,11 +31,16 @@ required calls. The cause now has both parts, and an acceptance must cover both.
 ## One id for both searches on plain evidence
 
 That id would have to depend on one trace alone, which shows no deadline and no rule of a join. The inferred search would lose distinctions,
-and different defects would share ids. So the tracer now finds the retry budget where the times show it, and the comparison matches the other
-cases by former id and fault set.
+and different defects would share ids. So the comparison matches them by former id and fault set.
 
-A second look found no way either. A client that stops retrying because of its budget and one that always stops there give the same trace, so a search without probes
-cannot name the budget. The mismatch fails a build and hides nothing.
+No rule on one trace can do better. A client whose true counter test ends its retries, and one that never retries and makes that test to clean up, give the same trace. A
+rule that named the budget by the times was tried, and [merged different defects](bugs/cleanup-test-taken-for-budget.md). The mismatch fails a build and hides nothing.
+
+## Numbers in a message
+
+Take two systems whose check prints "charged 1 of 2" on Monday and "charged 3 of 2" on Tuesday, in every run and with equal calls. In one the number is a count, and
+Tuesday has a new defect. In the other it is the day or the build number, and the defect is the same. ldfi gets the same input from both, so no rule gives the first
+two ids and the second one. Keeping the numbers would also give each request its own finding if a message holds an amount, and prevent the confirmation if it holds an order number.
 
 ## The client's result
 

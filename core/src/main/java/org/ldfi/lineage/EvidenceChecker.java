@@ -59,15 +59,17 @@ public final class EvidenceChecker {
             judgement = createJudgement(null, "", tree, evidence);
         } else {
             String reason = getReason(evidence).isEmpty() ? root.getResult() : getReason(evidence);
-            judgement = createJudgement(
-                    addZeroCounts(
-                            addEntryEndpoint(
-                                    findViolationCause(evidence, root, reason, experiment.faults()), evidence, root),
-                            root,
-                            reason),
-                    reason,
-                    tree,
-                    evidence);
+            // Earlier releases traced a failure without regard to the faults, which gives its former ids.
+            Cause cause = findCause(evidence, root, reason, experiment.faults(), Set.of());
+            if (!evidence.structured()) {
+                cause = cause.refine(findCause(
+                        evidence,
+                        root,
+                        reason,
+                        experiment.faults(),
+                        FaultedSpans.findSpans(root, experiment.faults())));
+            }
+            judgement = createJudgement(cause, reason, tree, evidence);
         }
         return new CheckedEvidence(judgement, root);
     }
@@ -110,8 +112,17 @@ public final class EvidenceChecker {
         return tree.getProblem();
     }
 
-    private static Cause findViolationCause(Evidence evidence, TraceNode root, String reason, FaultSet faults) {
-        FailurePath path = FailurePath.traceFailure(root);
+    private static Cause findCause(
+            Evidence evidence, TraceNode root, String reason, FaultSet faults, Set<TraceNode> faultedSpans) {
+        return addZeroCounts(
+                addEntryEndpoint(findViolationCause(evidence, root, reason, faults, faultedSpans), evidence, root),
+                root,
+                reason);
+    }
+
+    private static Cause findViolationCause(
+            Evidence evidence, TraceNode root, String reason, FaultSet faults, Set<TraceNode> faultedSpans) {
+        FailurePath path = new FailureTracer(root, faultedSpans).tracePath();
         boolean isUnexplained = path.nodes().size() == 1 && !evidence.structured();
         // If no span explains the failure, and no set of this target is ever predicted, the reason tells causes apart.
         Cause cause = isUnexplained
@@ -137,7 +148,7 @@ public final class EvidenceChecker {
         }
         // The spans of real services show no check and no degraded response, so the cause is the failed call together
         // with its effect. A duplicate write and an error page that follow from one call are two findings.
-        Cause origin = isUnexplained ? FailureTracer.traceHandledFailure(root) : cause;
+        Cause origin = isUnexplained ? FailureTracer.traceHandledFailure(root, faultedSpans) : cause;
         if (origin == null) {
             return cause.refine(cause.service(), cause.subject(), describeEffect(reason));
         }
@@ -227,11 +238,14 @@ public final class EvidenceChecker {
         if (notes == null) {
             return new Judgement(outcome, reason, tree.getDigest(), cause, evidence.version());
         }
+        String laterCheck = getLaterCheck(evidence);
         return new Judgement(
                 outcome,
-                reason,
+                reason + laterCheck,
                 RunNotes.EVIDENCE_DIGEST,
-                cause,
+                cause == null || laterCheck.isEmpty()
+                        ? cause
+                        : cause.refineResult(ClientResult.maskResult(laterCheck.substring("; ".length()))),
                 evidence.version(),
                 null,
                 new RunNotes(notes.remarks(), List.of(), notes.flakiness()));
@@ -242,7 +256,17 @@ public final class EvidenceChecker {
         return reason.replaceAll("\\b[0-9]+\\b", "N");
     }
 
+    /** Returns the reason of the first failure of the run. */
     private static String getReason(Evidence evidence) {
-        return Objects.requireNonNullElse(evidence.reason(), "");
+        String reason = Objects.requireNonNullElse(evidence.reason(), "");
+        return reason.substring(0, reason.length() - getLaterCheck(evidence).length());
+    }
+
+    /** Returns the end of the reason, from {@link Results#LATER_CHECK_SEPARATOR} on, or an empty string. */
+    private static String getLaterCheck(Evidence evidence) {
+        String reason = Objects.requireNonNullElse(evidence.reason(), "");
+        int index = reason.indexOf(Results.LATER_CHECK_SEPARATOR);
+        RunNotes notes = evidence.notes();
+        return index < 0 || notes == null || notes.flakiness() != null ? "" : reason.substring(index);
     }
 }

@@ -1,7 +1,9 @@
 package org.ldfi.lineage;
 
 import java.util.List;
+import java.util.Set;
 import org.ldfi.model.Cause;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.TraceNode;
 
 /**
@@ -45,6 +47,14 @@ public record FailurePath(List<TraceNode> nodes, Cause cause) {
 
     /** Follows the result of a failing {@code root}. */
     public static FailurePath traceFailure(TraceNode root) {
-        return new FailureTracer(root).tracePath();
+        return new FailureTracer(root, Set.of()).tracePath();
+    }
+
+    /**
+     * As above, but prefers the calls that {@code faults} have hit, since a result such as 404 or {@code hit} may occur in every run. Lineage
+     * derives its causes without the faults, so this is only for evidence without structure.
+     */
+    public static FailurePath traceFailure(TraceNode root, FaultSet faults) {
+        return new FailureTracer(root, FaultedSpans.findSpans(root, faults)).tracePath();
     }
 }

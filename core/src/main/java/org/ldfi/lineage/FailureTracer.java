@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
-import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
@@ -25,6 +24,7 @@ final class FailureTracer {
     /** The name of the root's child that holds the telemetry steps of a mesh. */
     static final String TELEMETRY_SPAN = "(telemetry)";
 
+    private final Set<TraceNode> faultedSpans;
     private final List<TraceNode> path = new ArrayList<>();
     private final List<String> endpoints = new ArrayList<>();
     private TraceNode node;
@@ -33,7 +33,9 @@ final class FailureTracer {
     /** The id of the first compensation that the path passed by, which releases before 0.3.0 took for the cause. */
     private @Nullable String compensationId;
 
-    FailureTracer(TraceNode root) {
+    /** A failure among {@code faultedSpans} takes precedence over its siblings. */
+    FailureTracer(TraceNode root, Set<TraceNode> faultedSpans) {
+        this.faultedSpans = faultedSpans;
         node = root;
         path.add(root);
     }
@@ -63,14 +65,16 @@ final class FailureTracer {
     }
 
     /** Returns the innermost failed attempt on the first path that has one, although no failure reached {@code root}. */
-    static @Nullable Cause traceHandledFailure(TraceNode root) {
-        return traceHandledFailure(root, root, "");
+    static @Nullable Cause traceHandledFailure(TraceNode root, Set<TraceNode> faultedSpans) {
+        Cause cause = traceHandledFailure(root, root, "", faultedSpans::contains);
+        return cause == null ? traceHandledFailure(root, root, "", span -> true) : cause;
     }
 
-    private static @Nullable Cause traceHandledFailure(TraceNode root, TraceNode span, String caller) {
+    private static @Nullable Cause traceHandledFailure(
+            TraceNode root, TraceNode span, String caller, Predicate<TraceNode> isCandidate) {
         String callee = span.getKind() instanceof SpanKind.Rpc rpc ? SpanNames.getServiceName(rpc.instance()) : caller;
         for (TraceNode child : span.getChildren()) {
-            Cause cause = traceHandledFailure(root, child, callee);
+            Cause cause = traceHandledFailure(root, child, callee, isCandidate);
             if (cause != null) {
                 // The innermost attempt around the failed one names its endpoint.
                 return span.getKind() instanceof SpanKind.Rpc rpc && "".equals(cause.endpoint())
@@ -78,7 +82,7 @@ final class FailureTracer {
                         : cause;
             }
         }
-        return span.getKind() instanceof SpanKind.Rpc && isFailure(span.getResult())
+        return span.getKind() instanceof SpanKind.Rpc && isFailure(span.getResult()) && isCandidate.test(span)
                 ? new Cause(
                         Outcome.VIOLATION, findCaller(root, span, caller), maskIds(span), FailurePath.ATTEMPT_FAILED)
                 : null;
@@ -116,16 +120,9 @@ final class FailureTracer {
         }
         if (check != null) {
             path.add(check);
-            return createCheckCause(check);
+            return RootVerdict.FinalTest.of(check).toCause();
         }
         return createCause(step, result);
-    }
-
-    static Cause createCheckCause(TraceNode finalTest) {
-        SpanKind.CounterTest test = (SpanKind.CounterTest) finalTest.getKind();
-        String relation =
-                finalTest.getResult().equals(Results.TRUE) ? FailurePath.COUNT_AT_LEAST : FailurePath.COUNT_BELOW;
-        return new Cause(Outcome.VIOLATION, "", test.key(), relation + test.atLeast());
     }
 
     /** Descends one level, or returns the cause if the result of the current node originates in it. */
@@ -134,7 +131,7 @@ final class FailureTracer {
         String result = node.getResult();
         if (node.getKind() instanceof SpanKind.Rpc rpc) {
             if (children.isEmpty() || (isFailure(result) && !hasFailedHandler(node))) {
-                return createCallCause(rpc);
+                return createCallCause();
             }
             service = SpanNames.getServiceName(rpc.instance());
             endpoints.add(SpanNames.getEndpointName(node.getName(), rpc));
@@ -168,11 +165,11 @@ final class FailureTracer {
     }
 
     /** Returns the cause of the current node, a failed attempt. Each refinement leaves the id of an earlier release. */
-    private Cause createCallCause(SpanKind.Rpc rpc) {
+    private Cause createCallCause() {
         String caller = findCaller(path.get(0), node, service);
         TraceNode delay = findDelayingCall(node);
         Cause cause = createCause(SpanNames.getCallName(node.getName()), FailurePath.NO_ATTEMPT_SUCCEEDED);
-        cause = cause.refine(
+        return cause.refine(
                         service,
                         SpanNames.maskUrlIds(node.getName()),
                         delay == null
@@ -182,29 +179,6 @@ final class FailureTracer {
                         caller,
                         maskIds(node),
                         delay == null ? cause.mechanism() : FailurePath.WAITED_FOR + maskIds(delay));
-        TraceNode limit = rpc.timeoutMs() == SpanKind.Rpc.NOT_REPORTED ? findClosingTest() : null;
-        if (limit != null && limit.getKind() instanceof SpanKind.CounterTest test) {
-            path.set(path.size() - 1, limit);
-            return cause.refine(service, test.key(), FailurePath.LIMIT_REACHED);
-        }
-        return cause;
-    }
-
-    /**
-     * Returns the true counter test after the current attempt, if the handler made no attempt after that test. Plain evidence has no
-     * span for a call, so only the times show that a retry budget ended it.
-     */
-    private @Nullable TraceNode findClosingTest() {
-        List<TraceNode> siblings = path.get(path.size() - 2).getChildren();
-        return findLast(
-                siblings,
-                test -> test.getKind() instanceof SpanKind.CounterTest kind
-                        && !kind.isFinal()
-                        && test.getResult().equals(Results.TRUE)
-                        && test.getStartMs() >= node.getEndMs()
-                        && siblings.stream()
-                                .noneMatch(other -> other.getKind() instanceof SpanKind.Rpc
-                                        && other.getStartMs() >= test.getStartMs()));
     }
 
     /**
@@ -252,12 +226,30 @@ final class FailureTracer {
         return new Cause(Outcome.VIOLATION, service, formerSubject, mechanism).refine(service, subject, mechanism);
     }
 
+    /** On real services, a status of 4xx without a fault is an answer, and {@link #traceHandledFailure} then finds the origin. */
+    private @Nullable TraceNode findFailedChild(List<TraceNode> children) {
+        if (faultedSpans.isEmpty()) {
+            return findFailedChild(children, child -> true);
+        }
+        List<TraceNode> faulted =
+                children.stream().filter(faultedSpans::contains).toList();
+        TraceNode failure = findFailedChild(
+                children,
+                child -> faultedSpans.contains(child) || faulted.stream().anyMatch(other -> isSameCall(child, other)));
+        boolean isReal = path.get(0).getName().startsWith(FailurePath.ENTRY_PREFIX);
+        return failure == null
+                ? findFailedChild(
+                        children, child -> !isReal || !child.getResult().startsWith("4"))
+                : failure;
+    }
+
     /**
      * Returns the first unrecovered failure of the last stage that has one. Among the attempts of one call it prefers the
      * first whose handler failed, because later attempts fail through the state and time that the first one used up.
      */
-    private static @Nullable TraceNode findFailedChild(List<TraceNode> children) {
+    private static @Nullable TraceNode findFailedChild(List<TraceNode> children, Predicate<TraceNode> isCandidate) {
         Predicate<TraceNode> isUnrecovered = child -> isFailure(child.getResult())
+                && isCandidate.test(child)
                 && findFirst(children, other -> isSameCall(child, other) && !isFailure(other.getResult())) == null;
         TraceNode last = findLast(children, isUnrecovered);
         if (last == null) {
@@ -346,8 +338,8 @@ final class FailureTracer {
     }
 
     static boolean containsCounterKey(String rootResult, TraceNode node) {
-        return node.getKind() instanceof SpanKind.CounterTest test
-                && (" " + ExceededMaximum.removeCounters(rootResult) + " ").contains(" " + test.key() + " ");
+        return node.getKind() instanceof SpanKind.CounterTest
+                && RootVerdict.FinalTest.of(node).isNamed(rootResult);
     }
 
     private static @Nullable TraceNode findFirst(List<TraceNode> nodes, Predicate<TraceNode> predicate) {

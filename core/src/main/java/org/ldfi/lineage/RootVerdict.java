@@ -4,12 +4,30 @@ import java.util.Comparator;
 import java.util.List;
 import org.ldfi.model.Cause;
 import org.ldfi.model.ExceededMaximum;
+import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
 
 /** Adds the root's result to a cause if it may be the verdict of a check, which the spans on the failure's path do not show. */
-final class RootVerdict {
+public final class RootVerdict {
+    /** A test of a final check, with its result. */
+    public record FinalTest(String key, int atLeast, String result) {
+        static FinalTest of(TraceNode node) {
+            SpanKind.CounterTest test = (SpanKind.CounterTest) node.getKind();
+            return new FinalTest(test.key(), test.atLeast(), node.getResult());
+        }
+
+        Cause toCause() {
+            String relation = result.equals(Results.TRUE) ? FailurePath.COUNT_AT_LEAST : FailurePath.COUNT_BELOW;
+            return new Cause(Outcome.VIOLATION, "", key, relation + atLeast);
+        }
+
+        boolean isNamed(String verdict) {
+            return (" " + ExceededMaximum.removeCounters(verdict) + " ").contains(" " + key + " ");
+        }
+    }
+
     private RootVerdict() {}
 
     /** @param path the spans through which {@code cause} was traced, from the root down */
@@ -27,7 +45,8 @@ final class RootVerdict {
                     .filter(test -> test.getStage() == source.getStage())
                     .toList();
             return unordered.size() > 1
-                    ? refineCheck(cause, result, unordered)
+                    ? refineCheck(
+                            cause, result, unordered.stream().map(FinalTest::of).toList())
                     : ExceededMaximum.addCounter(cause, result);
         }
         // The client may have recovered from the failed call, so the result can be another defect than that call's.
@@ -42,12 +61,20 @@ final class RootVerdict {
         return source.getName().equals(FailureTracer.TELEMETRY_SPAN) ? cause : ClientResult.addResult(cause, result);
     }
 
-    /** Tests of one stage have no order. If {@code result} names a counter, its highest threshold is taken as the last one tested. */
-    private static Cause refineCheck(Cause cause, String result, List<TraceNode> tests) {
+    /** Returns the cause of a final check that ended with {@code verdict} after {@code tests}, which are in order and not empty. */
+    public static Cause findCheckCause(String verdict, List<FinalTest> tests) {
+        FinalTest last = tests.get(tests.size() - 1);
+        return tests.size() == 1 || last.isNamed(verdict)
+                ? last.toCause()
+                : refineCheck(last.toCause(), verdict, tests);
+    }
+
+    /** Any of the {@code tests} may have decided. If {@code result} names a counter, its highest threshold is taken as the last one tested. */
+    private static Cause refineCheck(Cause cause, String result, List<FinalTest> tests) {
         return tests.stream()
-                .filter(test -> FailureTracer.containsCounterKey(result, test))
-                .max(Comparator.comparingInt(test -> ((SpanKind.CounterTest) test.getKind()).atLeast()))
-                .map(test -> cause.refine(FailureTracer.createCheckCause(test)))
+                .filter(test -> test.isNamed(result))
+                .max(Comparator.comparingInt(FinalTest::atLeast))
+                .map(test -> cause.refine(test.toCause()))
                 .orElseGet(() -> cause.refine("", "final check", EvidenceChecker.removeNumbers(result)));
     }
 }

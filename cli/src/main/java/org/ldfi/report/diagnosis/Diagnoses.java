@@ -105,7 +105,11 @@ public final class Diagnoses {
         return new Diagnosis(
                 reference == null ? null : reference.experiment(),
                 DiagnosisBuilder.buildTree(
-                        failingRoot, reference == null ? null : reference.root(), finding.faults(), exchangesByPath),
+                        failingRoot,
+                        reference == null ? null : reference.root(),
+                        finding.faults(),
+                        finding.cause(),
+                        exchangesByPath),
                 String.join(" ", limitations),
                 failing.exchanges().stream()
                         .filter(exchange -> exchange.attemptPath().isEmpty())

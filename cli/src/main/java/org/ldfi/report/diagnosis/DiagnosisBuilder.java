@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.Cause;
 import org.ldfi.model.Exchange;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
@@ -35,10 +36,17 @@ final class DiagnosisBuilder {
             RunNode failingRoot,
             @Nullable RunNode passingRoot,
             FaultSet faults,
+            Cause cause,
             Map<String, Exchange> exchangesByPath) {
         AlignedNode root = AlignedNode.alignNodes(failingRoot, passingRoot);
         AlignedNode origin = root;
-        for (TraceNode span : FailurePath.traceFailure(failingRoot.span()).nodes()) {
+        FailurePath path = FailurePath.traceFailure(failingRoot.span());
+        // Structured evidence and earlier releases give the cause that disregards the faults.
+        if (!path.cause().service().equals(cause.service())
+                || !path.cause().subject().equals(cause.subject())) {
+            path = FailurePath.traceFailure(failingRoot.span(), faults);
+        }
+        for (TraceNode span : path.nodes()) {
             origin = origin.children.stream()
                     .filter(child -> child.getSpan().equals(span))
                     .findFirst()

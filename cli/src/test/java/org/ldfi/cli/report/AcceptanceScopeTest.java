@@ -201,6 +201,23 @@ class AcceptanceScopeTest {
     }
 
     @Test
+    void entryForTheFirstOfTwoExceededCountersIsNamedForRenewal() {
+        Run run = campaigns.runMesh("out", """
+                version: 1
+                entry: {call: shop.pay, attempts: 2, timeout_ms: 900}
+                expect: {counters: {charges: {max: 1}, receipts: {max: 1}}}
+                services: {shop: {replicas: 2, endpoints: {pay: {steps: [{increment: charges}, {increment: receipts}]}}}}
+                """, "--max-faults=1");
+        // Release 0.3.0 stopped at the first counter, and gave this mesh's finding that id.
+        String formerId = "584d9ee767e5";
+
+        CommandResult report = execute("report", run.path(), "--accepted", writeAcceptances(Stream.of(formerId)));
+
+        assertThat(report.assertExitCode(ExitCode.FINDINGS).out())
+                .containsIgnoringWhitespaces("renew the entry " + formerId);
+    }
+
+    @Test
     void acceptedExitOfTheTargetDoesNotCoverOneUnderTheFaultsOfAnotherCall() {
         String program = """
                 from ldfi_plain import serve_handlers
@@ -218,6 +235,63 @@ class AcceptanceScopeTest {
         Run tuesday = runCommand("tuesday", program.formatted("ledger"), "whole-run");
 
         reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
+    void resultThatNoFaultHasCausedIsNoOrigin() {
+        String program = """
+                from ldfi_plain import serve_handlers
+
+                def run_client(context):
+                    results = {name: context.call_instance(name, name + ".0", 50) for name in ("cache", "page", "ledger")}
+                    return "pass" if results["%s"] == "ok" else "refused"
+
+                serve_handlers({"client": run_client, "cache": lambda _: "hit", "page": lambda _: "ok", "ledger": lambda _: "ok"})
+                """;
+        Run monday = runCommand("monday", program.formatted("page"), "whole-run");
+
+        Run tuesday = runCommand("tuesday", program.formatted("ledger"), "whole-run");
+
+        execute(
+                        "report",
+                        tuesday.path(),
+                        "--baseline",
+                        monday.path(),
+                        "--accepted",
+                        writeAcceptances(listFindingIds(monday).stream()))
+                .assertExitCode(ExitCode.FINDINGS);
+        assertThat(tuesday.readResult().findings())
+                .map(finding -> finding.cause().subject())
+                .containsExactly("ledger");
+    }
+
+    @Test
+    void acceptedVerdictOfAFinalCheckDoesNotCoverAnotherAfterTheSameLastTest() {
+        String program = """
+                from ldfi_plain import Promises, serve_handlers
+
+                def run_client(context):
+                    any(context.call_instance("pay", f"bank.{index}", 50) == "ok" for index in range(2))
+                    return "pass"
+
+                def serve_bank(context):
+                    context.add_to_counter("add", "%s")
+                    return "ok"
+
+                def check_counts(counts):
+                    charges, emails, refunds = (counts.has_at_least(key, 2) for key in KEYS)
+                    return "charged twice" if charges else "sent twice" if emails else "refunded twice" if refunds else "pass"
+
+                KEYS = ["charges", "emails", "refunds"]
+                serve_handlers({"client": run_client, "bank": serve_bank}, promises=Promises(KEYS, check_counts, KEYS))
+                """;
+        Run monday = runCommand("monday", program.formatted("emails"), "inferred");
+
+        Run tuesday = runCommand("tuesday", program.formatted("charges"), "inferred");
+
+        reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS);
+        assertThat(listFindingIds(tuesday))
+                .isEqualTo(listFindingIds(runCommand("whole", program.formatted("charges"), "whole-run")));
     }
 
     /** Reports {@code run} against {@code baseline}, with all findings and problems of that baseline accepted. */

@@ -200,22 +200,30 @@ class DistinctDefectsTest {
     }
 
     @Test
-    void spentRetryBudgetHasOneIdInBothSearches() {
-        String target = BUDGET_TARGET.replace("LAST_STEP", "pass");
+    void requiredCallsBeforeOneTrueCounterTestAreTwoFindings() {
+        Run run = runCommand("out", """
+                from ldfi_plain import serve_handlers
 
-        Run inferred = runCommand("inferred", target, "--max-faults=2", "--search=inferred");
-        Run wholeRun = runCommand("whole-run", target, "--max-faults=2", "--search=whole-run");
+                def run_client(context):
+                    context.add_to_counter("lock", "locks")
+                    is_done = all(context.call_instance(name, name + ".0", 20) == "ok" for name in ("stock", "bank"))
+                    context.test_counter("is-locked", "locks", 1)
+                    return "pass" if is_done else "refused"
 
-        assertThat(wholeRun.readResult().findings())
-                .extracting(FindingRecord::id)
-                .containsExactly(inferred.findBySubject("retries").id());
+                serve_handlers({"client": run_client, "stock": lambda _: "ok", "bank": lambda _: "ok"})
+                """, "--max-faults=1", "--search=whole-run");
+
+        assertThat(run.readResult().findings())
+                .map(finding -> finding.cause().subject())
+                .containsExactlyInAnyOrder("stock", "bank");
     }
 
-    /** A later call hides from a single trace that the budget ended the payment. With one fault, the finding needs a rerun. */
+    /** No single trace shows that the budget ended the payment. With one fault, the finding needs a rerun. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void acceptedFindingOfTheInferredSearchIsOngoingInTheWholeRunSearch(int maxFaults) {
-        String target = BUDGET_TARGET.replace("LAST_STEP", "context.call_instance('log', 'log.0', 20)");
+    @CsvSource({"1, true", "2, true", "2, false"})
+    void acceptedFindingOfTheInferredSearchIsOngoingInTheWholeRunSearch(int maxFaults, boolean hasLaterCall) {
+        String target =
+                BUDGET_TARGET.replace("LAST_STEP", hasLaterCall ? "context.call_instance('log', 'log.0', 20)" : "pass");
         Run monday = runCommand("monday", target, "--max-faults=2", "--search=inferred");
         Path accepted = writeAcceptances(List.of(monday.findBySubject("retries").id()));
 

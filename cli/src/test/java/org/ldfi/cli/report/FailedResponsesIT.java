@@ -79,6 +79,15 @@ class FailedResponsesIT {
     }
 
     @Test
+    void status404ThatNoFaultHasCausedIsNoOrigin() {
+        Run run = runCampaign("miss-refund");
+
+        assertThat(run.readResult().findings())
+                .map(finding -> finding.cause().subject())
+                .containsExactly("bank.get.refund");
+    }
+
+    @Test
     void findingWhoseStoredReasonHasACredentialReplays() {
         Run run = runCampaign("count-2");
         // Releases before 0.4.0 stored the reason without a mask.
@@ -104,7 +113,7 @@ class FailedResponsesIT {
                   bank: {start: 'exec python3 -S %1$s %2$s'}
                 expect: {command: 'echo violated; ! grep -s . "$LDFI_SCRATCH_DIRECTORY/violation"'}
                 """.formatted(
-                        PROGRAM, effect, effect.matches("none|(count|exit)-.*") ? 0 : 4000));
+                        PROGRAM, effect, effect.matches("none|(count|exit|miss)-.*") ? 0 : 4000));
         Stream<Object> arguments = Stream.of("--services", file, "--max-faults=1", "--fault-kinds=error");
         return new Campaigns(root)
                 .run(effect, Stream.concat(arguments, Stream.of(options)).toArray());

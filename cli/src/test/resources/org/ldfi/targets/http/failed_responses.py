@@ -39,8 +39,13 @@ class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         if self.path == "/retry":
             VIOLATION_FILE.write_text("violated")
+        if self.path == "/cache":
+            self.send_error(404)
+            return
+        if self.path == "/order" and EFFECT.startswith("miss-"):
+            self.call_bank("/cache")
         is_refused = HAS_FAILED.is_set() and EFFECT in ("outage", "breaker")
-        path = "/refund" if EFFECT == "exit-refund" else "/charge"
+        path = "/refund" if EFFECT.endswith("-refund") else "/charge"
         self.send_response(200 if self.path != "/order" or (not is_refused and self.call_bank(path)) else 503)
         self.send_header("Content-Length", "0")
         self.end_headers()

@@ -36,8 +36,10 @@ final class FailoverCheck {
             return run;
         }
         Evidence evidence = EvidenceBuilder.buildEvidence(run, refusedCalls, RunNotes.NONE);
-        FailurePath path = FailurePath.traceFailure(Objects.requireNonNull(
-                EvidenceChecker.checkEvidence(experiment, evidence).root()));
+        FailurePath path = FailurePath.traceFailure(
+                Objects.requireNonNull(
+                        EvidenceChecker.checkEvidence(experiment, evidence).root()),
+                experiment.faults());
         if (!(path.nodes().get(path.nodes().size() - 1).getKind() instanceof SpanKind.Rpc origin)
                 || path.cause().mechanism().startsWith(FailurePath.WAITED_FOR)) {
             return run;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.ClientResult;
+import org.ldfi.lineage.RootVerdict;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Cause;
 import org.ldfi.model.ExceededMaximum;
@@ -47,15 +48,11 @@ public final class Causes {
         if (client.finalTests.isEmpty()) {
             return new Cause(Outcome.VIOLATION, "", "final check", "returned " + client.getValue());
         }
-        Trace.CounterAccess last = client.finalTests.get(client.finalTests.size() - 1);
-        String relation = last.value().equals(Results.TRUE) ? "final count at least " : "final count below ";
-        return ExceededMaximum.addCounter(
-                new Cause(
-                        Outcome.VIOLATION,
-                        "",
-                        last.operation().key(),
-                        relation + last.operation().atLeast()),
-                client.boundsSuffix);
+        List<RootVerdict.FinalTest> tests = client.finalTests.stream()
+                .map(test -> new RootVerdict.FinalTest(
+                        test.operation().key(), test.operation().atLeast(), test.value()))
+                .toList();
+        return ExceededMaximum.addCounter(RootVerdict.findCheckCause(client.getValue(), tests), client.boundsSuffix);
     }
 
     private Cause followResult() {

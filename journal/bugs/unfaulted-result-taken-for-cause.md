@@ -1,0 +1,16 @@
+# A result that every run has was the cause of unrelated findings
+
+Found by an independent model tester.
+
+**How it showed.** A cache answered 404, or `hit`, also without faults. Each failure of another call was blamed on it and had one id, so an acceptance hid a new
+defect.
+
+**Cause.** `FailureTracer` took the first child whose result was no known success, wherever the faults were.
+
+**Fix.** Without structured evidence, it prefers a call that a fault has hit. On real services, a status of 4xx without a fault is no origin at all. Times were
+rejected, since they race.
+
+**Test.** `AcceptanceScopeTest.resultThatNoFaultHasCausedIsNoOrigin`, `FailedResponsesIT.status404ThatNoFaultHasCausedIsNoOrigin`.
+
+**Cost.** Such findings get new ids, with the old one as a former id. **Open:** structured evidence, whose causes lineage derives for whole families of sets
+without their faults, and a command whose faulted calls all recover. See `ReportKnownIssuesTest.resultOfEveryRunIsNoOriginAfterARecoveredFault`.
