@@ -217,6 +217,13 @@ final class CampaignQueue implements TaskListener {
         return readyEntries.size();
     }
 
+    /** Returns the ready tasks that must confirm the failure of another worker. */
+    List<TaskEntry> listConfirmations() {
+        return readyEntries.stream()
+                .filter(entry -> entry.findWitness() != null)
+                .toList();
+    }
+
     /** Returns the most urgent task that {@code isEligible}; without one, an overdue task that {@code allowsCopy}. */
     @Nullable
     TaskEntry findNextEntry(Predicate<TaskEntry> isEligible, Predicate<TaskEntry> allowsCopy, long nowMs) {

@@ -33,6 +33,7 @@ final class Dispatcher {
     private final Term term;
     private final SessionTable sessions;
     private final RetryPolicy retries;
+    private final MachineTurns turns;
     private final Map<Long, CampaignQueue> queuesById = new LinkedHashMap<>();
     /** The sessions whose poll is outstanding and that may have room for a task, longest waiting first. */
     private final Set<Session> candidates = new LinkedHashSet<>();
@@ -51,6 +52,7 @@ final class Dispatcher {
         this.retries = retries;
         this.term = term;
         this.sessions = sessions;
+        this.turns = new MachineTurns(queuesById.values(), sessions, retries);
         for (Campaign campaign : term.state.getRunningCampaigns()) {
             addQueue(campaign, true);
         }
@@ -163,7 +165,7 @@ final class Dispatcher {
                     if (session.isWaiting()
                             && session.hasFreeSlot()
                             && session.needsControlRun(queue)
-                            && !awaitsOtherMachine(session, queue)) {
+                            && !turns.awaitsOtherMachine(session, queue)) {
                         TaskEntry entry = queue.createControlEntry();
                         session.addLease(entry, nowMs);
                         session.grantedEntries.add(entry);
@@ -274,39 +276,22 @@ final class Dispatcher {
             if (!isAllowed.test(queue)
                     || !hasWork(queue)
                     || session.isBackingOff(queue, nowMs)
-                    || awaitsOtherMachine(session, queue)) {
+                    || turns.awaitsOtherMachine(session, queue)) {
                 continue;
             }
             order.updateVirtualTime(queue);
             if (chosen == null || CampaignOrder.precedes(queue, chosen.queue)) {
                 TaskEntry entry = queue.findNextEntry(
-                        fitsSlot.and(next -> retries.isEligible(session, next)), session::hasSlotFor, nowMs);
+                        fitsSlot.and(turns.createTaskFilter(session, queue))
+                                .and(next -> retries.isEligible(session, next)),
+                        session::hasSlotFor,
+                        nowMs);
                 if (entry != null && fitsWorker(session, entry) && !needsReservedSlot(session, entry)) {
                     chosen = entry;
                 }
             }
         }
         return chosen;
-    }
-
-    /** Returns whether the target of {@code queue} may share state between machines, and another machine is running it for any campaign or, being silent, may be. */
-    private boolean awaitsOtherMachine(Session session, CampaignQueue queue) {
-        if (!queue.campaign.needsTargetChecks()) {
-            return false;
-        }
-        String targetName = queue.campaign.getDefinition().getTarget().getName();
-        List<CampaignQueue> targetQueues = queuesById.values().stream()
-                .filter(other ->
-                        other.campaign.getDefinition().getTarget().getName().equals(targetName))
-                .toList();
-        return targetQueues.stream()
-                        .anyMatch(other -> other.campaign.getDiscoveries().needsOneMachine())
-                && (sessions.streamMembers()
-                                .anyMatch(member -> !member.getMachine().equals(session.identity.getMachine())
-                                        && !sessions.isLiveWorker(member))
-                        || sessions.getSessions().stream()
-                                .anyMatch(other -> !other.identity.getMachine().equals(session.identity.getMachine())
-                                        && targetQueues.stream().anyMatch(other::holdsExperiment)));
     }
 
     private void grantTask(Session session, TaskEntry entry) {

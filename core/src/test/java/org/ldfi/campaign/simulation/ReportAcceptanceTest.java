@@ -112,7 +112,7 @@ class ReportAcceptanceTest {
     @ParameterizedTest
     @ValueSource(longs = {3_800, 12_000})
     void aPausedWorkerNeverSharesItsTurnWithAnotherMachine(long pauseMs) {
-        long id = submitCampaignWithSharedState();
+        long id = submitCampaignWithSharedState(definePassingCampaign());
         List<SimulatedTarget.Run> runs = cluster.getTarget("example").runs;
 
         cluster.getWorker(runs.get(runs.size() - 1).host()).getProcess().pause(pauseMs);
@@ -123,7 +123,7 @@ class ReportAcceptanceTest {
 
     @Test
     void campaignsOnOneTargetWithSharedStateNeverRunOnTwoMachinesAtOnce() {
-        long firstId = submitCampaignWithSharedState();
+        long firstId = submitCampaignWithSharedState(definePassingCampaign());
         long secondId = cluster.submit(
                 definePassingCampaign().setSubmissionKey("second").setExperimentDelayMs(30_000));
         Map<String, Long> endTimesMsByHost = new HashMap<>();
@@ -146,11 +146,38 @@ class ReportAcceptanceTest {
         assertThat(overlappingExperiments).isEmpty();
     }
 
-    private long submitCampaignWithSharedState() {
+    @Test
+    void theMachineWithTheTurnYieldsItForTheConfirmationOfItsFailure() {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        definition.getSearchOptionsBuilder().clearInclude();
+        List<String> faultedHosts = new ArrayList<>();
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            if (run.experiment().faults().size() == 0) {
+                return evidence;
+            }
+            faultedHosts.add(run.host());
+            return Breakage.VIOLATION.answer(evidence);
+        };
+        submitCampaignWithSharedState(definition);
+        cluster.simulator.runUntil(() -> !faultedHosts.isEmpty(), 10 * TIMEOUT_MS);
+        // The experiments of two workers overlap, so their machine is never idle.
+        cluster.simulator.runFor(15_000);
+        cluster.addWorker(1).machine = cluster.getWorker(faultedHosts.get(0)).machine;
+        cluster.getWorker("worker-2").restart();
+
+        cluster.simulator.runUntil(() -> faultedHosts.size() >= 8, 10 * TIMEOUT_MS);
+
+        assertThat(faultedHosts.stream()
+                        .map(host -> cluster.getWorker(host).machine)
+                        .distinct())
+                .hasSize(2);
+    }
+
+    private long submitCampaignWithSharedState(CampaignDefinition.Builder definition) {
         cluster.getWorker("worker-1").machine = "other";
         cluster.getWorker("worker-1").restart();
         cluster.simulator.runFor(1_000);
-        long id = cluster.submit(definePassingCampaign().setExperimentDelayMs(30_000));
+        long id = cluster.submit(definition.setExperimentDelayMs(30_000));
         sendReport(TaskReport.newBuilder()
                 .setCampaignId(id)
                 .setTaskId(Discoveries.TASK_ID)
