@@ -1,6 +1,7 @@
 package org.ldfi.targets.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,6 +111,38 @@ class RetainedEvidenceIT extends CampaignTestBase {
         assertThat(restartsByWorker.get(0)).isNotEmpty().isEqualTo(restartsByWorker.get(1));
     }
 
+    /** The nonce changes a call's name, so the baseline that has the first call is discarded. */
+    @ParameterizedTest
+    @CsvSource({"file_cache, true", "file_cache --nonce, true", "file_cache --scratch, false"})
+    void aCallThatNoRestartRepeatsIsACoverageGap(String role, boolean hasGap) throws Exception {
+        String services = formatFront(role) + formatService("store", "leaf", 1) + formatService("backup", "leaf", 1);
+
+        assertThat(judgeFaults(new FakeCampaignLog(), 0, services + "settle_ms: 5")
+                        .notes()
+                        .remarks())
+                .filteredOn(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX))
+                .hasSize(hasGap ? 1 : 0)
+                .allMatch(remark -> remark.text().contains("calls to store"));
+    }
+
+    @Test
+    void theFailuresOfALocalCampaignWhoseServicesBrokeMakeItsResumeNotFlaky() throws Exception {
+        String services = formatFront("full_disk") + formatService("store", "leaf", 1) + "stateless: true";
+        FakeCampaignLog log = new FakeCampaignLog();
+        try (TargetFactory factory = createFactory(log, 0, services)) {
+            factory.deferLateWork();
+            assertThat(factory.openTarget()
+                            .run(HttpTargetTestBase.createExperiment("error:store.get.item@1"))
+                            .passed())
+                    .isFalse();
+            assertThatThrownBy(() -> factory.openTarget().run(HttpTargetTestBase.createExperiment()))
+                    .hasMessageContaining("with no fault injected");
+        }
+        Files.createFile(directory.resolve("repaired"));
+
+        assertPass(judgeFaults(log, 0, services, "error:store.get.item@1"));
+    }
+
     private static void assertPass(Judgement judgement) {
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
         assertThat(judgement.notes().remarks())
@@ -122,17 +155,22 @@ class RetainedEvidenceIT extends CampaignTestBase {
 
     private Judgement judgeFaults(FakeCampaignLog log, int windowMs, String services, String... faults)
             throws IOException, TargetException {
-        String text = Files.readString(
-                        writeServices(services + "\ncopies: 1" + (services.contains("repeats:") ? "" : "\nrepeats: 1")))
-                .replace("late_window_ms: 2000", "late_window_ms: " + windowMs);
         Experiment experiment = HttpTargetTestBase.createExperiment(faults);
-        try (TargetFactory factory = new TargetSpec.HttpServices(
-                        "services.yaml", text, directory.resolve("system").toString())
-                .createFactory()) {
-            factory.joinCampaign(log);
+        try (TargetFactory factory = createFactory(log, windowMs, services)) {
             return EvidenceChecker.checkEvidence(
                             experiment, factory.openTarget().run(experiment))
                     .judgement();
         }
+    }
+
+    private TargetFactory createFactory(FakeCampaignLog log, int windowMs, String services) throws IOException {
+        String text = Files.readString(
+                        writeServices(services + "\ncopies: 1" + (services.contains("repeats:") ? "" : "\nrepeats: 1")))
+                .replace("late_window_ms: 2000", "late_window_ms: " + windowMs);
+        TargetFactory factory = new TargetSpec.HttpServices(
+                        "services.yaml", text, directory.resolve("system").toString())
+                .createFactory();
+        factory.joinCampaign(log);
+        return factory;
     }
 }

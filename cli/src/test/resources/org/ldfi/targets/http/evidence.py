@@ -57,6 +57,14 @@ def serve_file_cache(request: Request) -> int:
     return 200 if cache_path.exists() else 500
 
 
+def serve_full_disk(request: Request) -> int:
+    """Fails every request from the first failed call on, until the file `repaired` exists."""
+    if not call_store(request):
+        (PERSISTENT_DIRECTORY / "full").touch()
+    is_full = (PERSISTENT_DIRECTORY / "full").exists() and not (PERSISTENT_DIRECTORY / "repaired").exists()
+    return 507 if is_full else 200
+
+
 def serve_health_fallback(request: Request) -> int:
     """Calls the backup only while the store has been down for a second; with `--twice`, in two requests in all."""
     if not is_store_down():

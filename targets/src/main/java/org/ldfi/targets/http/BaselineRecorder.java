@@ -16,6 +16,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.InvalidRequestException;
 import org.ldfi.model.Results;
+import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
@@ -161,6 +162,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                     baseline = baseline.withIdleRun(typicalRuns, idleRun, idleTime);
                     runs.add(idleRun);
                 }
+                checkFirstStart(lease);
                 runs.forEach(bed.names::publishNames);
                 runs.forEach(run -> bed.failures.addSample(experiment, new Sample(0, run, null)));
                 bed.pool.allowCopies(copy);
@@ -188,10 +190,10 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         // time.
         lease.copy().restartSystem();
         bed.warmUp(trial, lease);
-        Observation idleRun = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
+        Observation idleRun = executeRun(lease);
         if (idleRun.failure() == null) {
             trial.awaitTime(idleTime);
-            idleRun = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
+            idleRun = executeRun(lease);
         }
         if (idleRun.failure() != null) {
             bed.failures.addFailure(experiment, idleRun.failure(), "no fault was injected");
@@ -243,7 +245,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                                 : countRequiredRuns(runs, isUniform))
                 || mayHideRace(runs)
                 || messages.needsRun()) {
-            Observation run = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
+            Observation run = executeRun(lease);
             if (run.failure() != null && runs.size() >= countRequiredRuns(runs, isUniform)) {
                 bed.failures.addFailure(experiment, run.failure(), "only after " + runs.size() + " earlier requests");
                 break;
@@ -307,6 +309,40 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         return Math.min(
                 MAX_RUN_COUNT,
                 Math.max(REPLICATED_RUN_COUNT, Math.max(3 * replicaCounts[replicaCounts.length - 1], period + 1)));
+    }
+
+    private Observation executeRun(Lease lease)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Observation run = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
+        bed.firstStartCalls.addRun(experiment, run);
+        return run;
+    }
+
+    /** Records a coverage gap if neither restarts nor a long baseline repeat the calls of the very first run. */
+    private void checkFirstStart(Lease lease)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        for (int startCount = 0;
+                startCount < MAX_START_COUNT
+                        && !bed.firstStartCalls
+                                .listUnmatchedServices(experiment)
+                                .isEmpty();
+                startCount++) {
+            if (!lease.isExclusive()) {
+                throw new DisturbedRunException();
+            }
+            lease.copy().restartSystem();
+            bed.warmUp(trial, lease);
+            Failure failure = executeRun(lease).failure();
+            if (failure != null) {
+                bed.failures.addFailure(experiment, failure, "no fault was injected");
+            }
+        }
+        for (String service : bed.firstStartCalls.listUnmatchedServices(experiment)) {
+            bed.extendBaselines(trial, "to " + service);
+            bed.notices.add(RunNotes.GAP_PREFIX + "the very first request made calls to " + service
+                    + " that no restart brings back, so they got no faults. Keep the state that prevents them in"
+                    + " $LDFI_SCRATCH_DIRECTORY or clear it with 'reset'; set warm_up_requests to leave them untested");
+        }
     }
 
     /** A first request that differs from all later ones can be searched only if its service can be restarted. */

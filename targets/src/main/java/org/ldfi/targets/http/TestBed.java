@@ -42,6 +42,7 @@ final class TestBed implements AutoCloseable {
     final FailureLog failures = new FailureLog(discoveries);
     final UntracedCalls untraced;
     final BackgroundCommands backgroundCommands = new BackgroundCommands(names);
+    final FirstStartCalls firstStartCalls = new FirstStartCalls(names);
     final OtherRequests otherRequests = new OtherRequests(this);
     final InterferenceCheck interference = new InterferenceCheck(this);
 
@@ -200,7 +201,7 @@ final class TestBed implements AutoCloseable {
                 pool.checkOpen();
             } catch (InputException e) {
                 pool.checkOpen();
-                if (discoveries.isOnCluster() && !(e instanceof LimitExceededException)) {
+                if (!(e instanceof LimitExceededException)) {
                     failures.explainByBrokenServices();
                 }
                 throw e;
