@@ -1,12 +1,13 @@
-# A varying query value with slashes prevents a verdict
+# A varying query value with slashes prevented a verdict
 
 Found by an independent model tester.
 
 **How it showed.** `?checksum=BASE64` gave coverage gaps for calls that only some requests make.
 
-**Cause.** A name has a dot for each slash, and only names with equally many segments share a mask.
+**Cause.** A name has a dot for each slash, and only names with equally many segments shared a mask.
 
-**Fix.** None; the bug is open. Two designs were rejected without an implementation. Another character for the slash renames stable calls such as `?path=/a`,
-and with them stored findings. A mask over several segments also covers a flag or the digest of a body, and so merges different calls.
+**Fix.** If two names have no common template, `NameTemplates` compares them again with each query value as one segment. That mask is applied before slashes
+become separators, so it covers no flag and no digest of a body. Another character for the slash was rejected, since it renames stable calls such as `?path=/a`,
+and with them stored findings.
 
-**Test.** `CallNamesIT.aQueryValueWithAVaryingNumberOfSlashesIsMasked` is expected to fail.
+**Test.** `CallNamesIT.aQueryValueWithAVaryingNumberOfSlashesIsMasked`.

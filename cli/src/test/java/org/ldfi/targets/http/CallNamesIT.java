@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -209,20 +210,32 @@ class CallNamesIT extends HttpTargetTestBase {
         assertThat(judgeFaults(factory, "error:a.post.x.token=Leaked2@1")).isEqualTo(Outcome.VIOLATION);
     }
 
-    @Test
-    @ExpectedFailure
-    void aQueryValueWithAVaryingNumberOfSlashesIsMasked() throws Exception {
-        AtomicInteger callCount = new AtomicInteger();
+    @ParameterizedTest
+    @ValueSource(ints = {32, 96})
+    void aQueryValueWithAVaryingNumberOfSlashesIsMasked(int byteCount) throws Exception {
+        Random random = new Random(1);
         services.addService("entry", "", call -> {
-            int number = callCount.incrementAndGet();
-            return services.forwardCall(call, "a/x?checksum=" + "Zm9v/".repeat(number % 3) + number);
+            byte[] checksum = new byte[byteCount];
+            random.nextBytes(checksum);
+            return services.forwardCall(
+                    call, "a/x?path=b/c&checksum=" + Base64.getEncoder().encodeToString(checksum));
         });
         services.addService("a", "", call -> 200);
+        TargetFactory factory = createFactory();
 
-        Evidence evidence = runExperiment(createFactory());
+        List<String> faults = listErrorFaults(runExperiment(factory));
 
-        assertThat(listErrorFaults(evidence)).containsExactly("error:a.post.x.checksum=_@1");
-        assertThat(evidence.notes().remarks()).noneMatch(CallNamesIT::isGap);
+        assertThat(faults)
+                .singleElement()
+                .asString()
+                .startsWith("error:a.post.x.path=b.c.")
+                .endsWith("_@1");
+        for (int index = 0; index < 20; index++) {
+            Evidence evidence = runExperiment(factory);
+            assertThat(listErrorFaults(evidence)).isEqualTo(faults);
+            assertThat(evidence.notes().remarks()).noneMatch(CallNamesIT::isGap);
+        }
+        assertThat(judgeFaults(factory, faults.get(0))).isEqualTo(Outcome.VIOLATION);
     }
 
     @Test

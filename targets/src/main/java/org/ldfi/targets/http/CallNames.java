@@ -1,5 +1,11 @@
 package org.ldfi.targets.http;
 
+import static org.ldfi.targets.http.NameTemplates.findTemplate;
+import static org.ldfi.targets.http.NameTemplates.getKey;
+import static org.ldfi.targets.http.NameTemplates.matchesTemplate;
+import static org.ldfi.targets.http.NameTemplates.mergeNames;
+import static org.ldfi.targets.http.NameTemplates.splitName;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,13 +38,6 @@ import org.ldfi.targets.http.proxy.TrafficProfile;
 final class CallNames {
     /** Precedes the replica's index in the name of a call that goes to several replicas at once. */
     static final String INSTANCE_INFIX = ".-replica";
-
-    private static final Pattern SEGMENT_SEPARATOR = Pattern.compile("\\.");
-    /** A path segment that may be generated. Plain short words that differ are different endpoints. */
-    private static final Pattern GENERATED_SEGMENT = Pattern.compile("(?!-replica)(.*[0-9].*|.{6,})");
-
-    /** The name of a plain TCP command or a WebSocket message, which has no generated part. */
-    private static final Pattern COMMAND_NAME = Pattern.compile("[^.]+\\.[0-9]+\\.(tcp|ws|http).*");
 
     private static final Pattern INSTANCE_SUFFIX = Pattern.compile(Pattern.quote(INSTANCE_INFIX) + "[0-9]+");
     private static final Pattern BODY_SUFFIXES = Pattern.compile("\\.([0-9a-f]{8}|_)(" + RequestFields.SUFFIX + ")*");
@@ -329,8 +328,9 @@ final class CallNames {
     /** Returns whether calls of one name overlap in the handler of {@code parent}, or in one below it. */
     static boolean hasOverlappingCalls(Call parent) {
         return groupByName(parent.children()).values().stream()
-                        .filter(calls ->
-                                !COMMAND_NAME.matcher(calls.get(0).callName()).matches())
+                        .filter(calls -> !NameTemplates.COMMAND_NAME
+                                .matcher(calls.get(0).callName())
+                                .matches())
                         .anyMatch(CallNames::hasOverlap)
                 || parent.children().stream().anyMatch(CallNames::hasOverlappingCalls);
     }
@@ -422,11 +422,11 @@ final class CallNames {
                     // Two names that answers have used both belong to calls that only some runs make.
                     .filter(other ->
                             !publishedNames.contains(call.callName()) || !publishedNames.contains(other.callName()))
-                    .filter(other -> mergeNames(call.callName(), other.callName()) != null)
+                    .filter(other -> findTemplate(call.callName(), other.callName()) != null)
                     .min(Comparator.comparingLong(other -> countDifferences(call.callName(), other.callName())))
                     .ifPresent(other -> {
                         unmatched.remove(other);
-                        addTemplate(mergeNames(call.callName(), other.callName()));
+                        addTemplate(findTemplate(call.callName(), other.callName()));
                     });
         }
         // Quick calls can race without overlapping. They then arrive in another order.
@@ -478,28 +478,6 @@ final class CallNames {
                 .toList());
     }
 
-    /** Returns the template of two names of one service and method, or null if they differ in more than values. */
-    private static @Nullable List<String> mergeNames(String name, String otherName) {
-        List<String> template = new ArrayList<>(splitName(name));
-        List<String> others = splitName(otherName);
-        if (template.size() != others.size() || COMMAND_NAME.matcher(name).matches()) {
-            return null;
-        }
-        for (int index = 0; index < template.size(); index++) {
-            String segment = template.get(index);
-            String other = others.get(index);
-            if (!segment.equals(other)) {
-                String key = getKey(segment);
-                boolean isValue = !key.isEmpty() || (isGenerated(segment) && isGenerated(other));
-                if (index < 2 || !key.equals(getKey(other)) || !isValue) {
-                    return null;
-                }
-                template.set(index, key + VaryingText.MASK);
-            }
-        }
-        return template;
-    }
-
     private static boolean hasSuffix(String name, String prefix, Pattern suffix) {
         return name.startsWith(prefix)
                 && suffix.matcher(name.substring(prefix.length())).matches();
@@ -513,7 +491,7 @@ final class CallNames {
     /** Masks every value in the path and query of {@code name}. */
     private static String removeValues(String name) {
         List<String> segments = new ArrayList<>(splitName(name));
-        if (!COMMAND_NAME.matcher(name).matches()) {
+        if (!NameTemplates.COMMAND_NAME.matcher(name).matches()) {
             segments.subList(Math.min(2, segments.size()), segments.size())
                     .replaceAll(segment -> getKey(segment).isEmpty()
                                     && !VALUE_SEGMENT.matcher(segment).matches()
@@ -544,32 +522,6 @@ final class CallNames {
         return splitName(name).stream()
                 .filter(segment -> !others.contains(segment))
                 .count();
-    }
-
-    private static boolean matchesTemplate(List<String> segments, List<String> template) {
-        boolean matches = segments.size() == template.size();
-        for (int index = 0; matches && index < segments.size(); index++) {
-            String segment = segments.get(index);
-            matches = segment.equals(template.get(index))
-                    || template.get(index).equals(getKey(segment) + VaryingText.MASK);
-        }
-        return matches;
-    }
-
-    private static boolean isGenerated(String segment) {
-        return segment.equals(VaryingText.MASK)
-                || GENERATED_SEGMENT.matcher(segment).matches();
-    }
-
-    /** Returns the start of a query parameter's segment, with its {@code =}, or an empty string for a path segment. */
-    private static String getKey(String segment) {
-        int length = segment.indexOf('=') + 1;
-        // Base64 ends with its padding, and is no parameter.
-        return segment.endsWith("=") ? "" : segment.substring(0, length);
-    }
-
-    private static List<String> splitName(String name) {
-        return List.of(SEGMENT_SEPARATOR.split(name, -1));
     }
 
     private static Map<String, List<Call>> groupByName(List<Call> calls) {

@@ -159,10 +159,28 @@ final class ServiceNaming implements CallNaming {
                         UUID_PARAMETER.matcher(target).replaceAll("")))
                 : route.text();
         String callName = SEPARATORS
-                .matcher(instance.service().name() + "/" + method.toLowerCase(Locale.ROOT) + "/" + path)
+                .matcher(maskValuesWithSlashes(
+                        instance.service().name() + "/" + method.toLowerCase(Locale.ROOT) + "/" + path))
                 .replaceAll(".");
         String trimmed = callName.endsWith(".") ? callName.substring(0, callName.length() - 1) : callName;
         return names.applyMasks(maskUnsafeCharacters(trimmed));
+    }
+
+    /** Applies the learned masks while each query value of {@code call} is still one segment. */
+    private String maskValuesWithSlashes(String call) {
+        int queryIndex = call.indexOf('?') + 1;
+        if (queryIndex == 0 || call.indexOf('/', queryIndex) < 0) {
+            return call;
+        }
+        String name = maskUnsafeCharacters(
+                        SEPARATORS.matcher(call.substring(0, queryIndex)).replaceAll("."))
+                + Arrays.stream(call.substring(queryIndex)
+                                .replaceAll("[?&]+", ".")
+                                .split("/", -1))
+                        .map(ServiceNaming::maskUnsafeCharacters)
+                        .collect(Collectors.joining("/"));
+        String maskedName = names.applyMasks(name);
+        return maskedName.equals(name) ? call : maskedName;
     }
 
     static String maskUnsafeCharacters(String text) {
