@@ -77,6 +77,27 @@ class ReportKnownIssuesTest {
                 .exists();
     }
 
+    @Test
+    @ExpectedFailure
+    void resultOfEveryRunIsNoOriginAfterARecoveredFault() {
+        String program = """
+                from ldfi_plain import serve_handlers
+
+                def run_client(context):
+                    context.call_instance("lookup", "cache.0", 50)
+                    if context.call_instance("pay", "bank.0", 50) == "ok":
+                        return "pass"
+                    context.call_instance("pay", "bank.1", 50)
+                    return "paid late"
+
+                serve_handlers({"client": run_client, "cache": lambda _: "hit", "bank": lambda _: "ok"})
+                """;
+
+        assertThat(listFindings("out", program, "whole-run"))
+                .map(finding -> finding.cause().service())
+                .doesNotContain("cache");
+    }
+
     private List<String> listFindingIds(String name, String program, String search) {
         return listFindings(name, program, search).stream()
                 .map(FindingRecord::id)
