@@ -11,6 +11,7 @@ minimality and prevented a verdict. The target also took the missing call for a 
 **Fix.** The finder's runs have the purpose `pack`. If all runs of one passed and only lacked a call, the finder takes it for a pass, and the target invalidates nothing
 (`Target.runTentative`). No size relies on such a result: it is flaky as soon as the enumerator needs it.
 
-**Test.** `FinderTest.faultsThatTheFindersSetsDoNotReachLeaveTheAnswerOnRealServicesExact` and `aSetOfTheFinderWhoseFaultDidNotFireIsFlakyOnceItsSizeNeedsIt`.
+**Test.** `FinderTest.faultsThatTheFindersSetsDoNotReachLeaveTheAnswerOnRealServicesExact` and `aSetOfTheFinderWhoseFaultDidNotFireIsFlakyOnceItsSizeNeedsIt`;
+`HttpRepeatsIT.onlyARequiredSetWithoutItsCallInvalidatesAResumedSearch`.
 
 **Cost.** None measured. `ldfi experiments` lists such a set as missing evidence.

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.model.Experiment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -229,6 +230,23 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         answers.beginSearch(state, true);
 
         assertThat(answers.pollInvalidation()).contains("without awaiting their late work");
+    }
+
+    @Test
+    void onlyARequiredSetWithoutItsCallInvalidatesAResumedSearch() throws Exception {
+        services.addService("entry", "", call -> services.forwardCall(call, "a/x"));
+        services.addService("a", "", call -> 200);
+        TargetFactory factory = services.createFactory("path: /", "repeats: 1");
+        ProvisionalAnswers answers = factory.deferLateWork().orElseThrow();
+        answers.beginSearch(directory, true);
+        Experiment experiment = createExperiment("error:a.post.x@2");
+
+        Evidence evidence = factory.openTarget().runTentative(experiment);
+
+        assertThat(evidence.notes().flakiness()).endsWith(RunNotes.UNREACHED_SUFFIX);
+        assertThat(answers.pollInvalidation()).isNull();
+        factory.openTarget().run(experiment);
+        assertThat(answers.pollInvalidation()).contains("was reached before the interruption");
     }
 
     @Test

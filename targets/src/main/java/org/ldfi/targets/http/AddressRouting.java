@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,15 +37,17 @@ final class AddressRouting {
     }
 
     /** As {@link ExperimentJudge#judgeExperiment}, with swapped addresses if only those give an outcome. */
-    Evidence judgeExperiment(Experiment experiment, boolean isWatched)
+    Evidence judgeExperiment(Experiment experiment, AnswerMode mode)
             throws TargetException, IOException, InterruptedException {
-        Evidence evidence = performWithoutSwaps(() -> judge.judgeExperiment(experiment, isWatched));
+        Evidence evidence = performWithoutSwaps(() -> judge.judgeExperiment(experiment, mode));
+        // A tentative set may crash a replica that only other faults lead to.
         if (!isFlaky(evidence)
+                || (mode == AnswerMode.TENTATIVE && !bed.discoveries.isOnCluster() && !bed.isResumed.get())
                 || performWithoutSwaps(() -> findSwap(experiment)).isEmpty()) {
             return evidence;
         }
         Evidence swappedEvidence =
-                performLocked(addressLock.writeLock(), () -> judgeWithSwaps(experiment, isWatched, evidence));
+                performLocked(addressLock.writeLock(), () -> judgeWithSwaps(experiment, mode, evidence));
         // The search of a cluster has seen the routing of other workers, and here the crash may have met other calls.
         boolean isValid = swappedEvidence.nondeterminism() == null
                 && !(Boolean.TRUE.equals(swappedEvidence.passed()) && bed.discoveries.isOnCluster());
@@ -56,7 +59,7 @@ final class AddressRouting {
         return performLocked(addressLock.readLock(), action);
     }
 
-    private Evidence judgeWithSwaps(Experiment experiment, boolean isWatched, Evidence flakyEvidence)
+    private Evidence judgeWithSwaps(Experiment experiment, AnswerMode mode, Evidence flakyEvidence)
             throws TargetException, IOException, InterruptedException {
         Evidence evidence = flakyEvidence;
         Deque<AddressSwap> swaps = new ArrayDeque<>();
@@ -68,7 +71,7 @@ final class AddressRouting {
                     swaps.push(swap);
                     swapAddresses(swap);
                 });
-                evidence = judge.judgeExperiment(experiment, isWatched);
+                evidence = judge.judgeExperiment(experiment, mode);
             }
             return evidence;
         } finally {
@@ -111,7 +114,7 @@ final class AddressRouting {
     private List<String> listCalledInstances(Experiment experiment)
             throws TargetException, IOException, InterruptedException {
         if (bed.getKnowledge().findReach(experiment) == null) {
-            judge.judgeExperiment(experiment, false);
+            judge.judgeExperiment(experiment, AnswerMode.UNWATCHED);
         }
         return Stream.ofNullable(bed.getKnowledge().findReach(experiment))
                 .flatMap(reach -> reach.sites().stream())

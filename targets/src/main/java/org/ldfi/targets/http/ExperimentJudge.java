@@ -41,6 +41,18 @@ final class ExperimentJudge {
     /** The fewest runs that a passing set with faults has had. */
     private final AtomicInteger minPassCount = new AtomicInteger(Integer.MAX_VALUE);
 
+    /** What an answer is for. */
+    enum AnswerMode {
+        /** Its faults aim at calls that smaller sets have made, so the absence of one may invalidate the other answers. */
+        REQUIRED,
+
+        /** Its set may lack the faults that lead to one of its calls. */
+        TENTATIVE,
+
+        /** It needs no window for late work, and no fault has to fire. */
+        UNWATCHED
+    }
+
     private interface Judging {
         Evidence judge(Trial trial) throws TargetException, IOException, InterruptedException;
     }
@@ -59,13 +71,13 @@ final class ExperimentJudge {
 
     /**
      * Returns the answer to {@code experiment}. It is a pass only if its faults have fired on a new system, the {@link RepeatPolicy}
-     * accepts its runs, and nothing fails in the window for late work. Without {@code isWatched}, that window is left out.
+     * accepts its runs, and nothing fails in the window for late work.
      */
-    Evidence judgeExperiment(Experiment experiment, boolean isWatched)
+    Evidence judgeExperiment(Experiment experiment, AnswerMode mode)
             throws TargetException, IOException, InterruptedException {
         return repeatTrials(experiment, trial -> {
             BaselineRecorder.verifyBaseline(trial);
-            return judgeTrial(trial, isWatched);
+            return judgeTrial(trial, mode);
         });
     }
 
@@ -131,13 +143,13 @@ final class ExperimentJudge {
                 + ": the names of calls keep changing; add 'routes' for the paths with generated parts");
     }
 
-    private Evidence judgeTrial(Trial trial, boolean isWatched)
+    private Evidence judgeTrial(Trial trial, AnswerMode mode)
             throws TargetException, IOException, InterruptedException {
         Experiment experiment = trial.experiment();
         Knowledge knowledge = trial.knowledge();
         Baseline baseline = BaselineRecorder.getBaseline(bed, experiment);
         if (experiment.faults().size() == 0) {
-            return judgeBaseline(trial, baseline, isWatched);
+            return judgeBaseline(trial, baseline, mode != AnswerMode.UNWATCHED);
         }
         getBaselineReach(experiment, knowledge, baseline);
         Runs runs = runExperiment(trial, baseline);
@@ -147,11 +159,11 @@ final class ExperimentJudge {
         if (decision.isPass()) {
             knowledge.addReach(experiment, collectReach(experiment, observations, baseline, knowledge.routing));
         }
-        if (!isWatched) {
+        if (mode == AnswerMode.UNWATCHED) {
             return buildEvidence(
                     experiment, knowledge, baseline, decision.sample().run(), List.of(), RunNotes.NONE);
         }
-        decision = confirmDecision(trial, baseline, runs);
+        decision = confirmDecision(trial, baseline, runs, mode);
         knowledge.repeatedCalls.verifyCalls(trial, baseline);
         List<CallSite> refusedCalls = decision.isPass() ? List.of() : findRefusedCalls(trial);
         observations.forEach(bed.names::publishNames);
@@ -202,7 +214,7 @@ final class ExperimentJudge {
     }
 
     /** Returns the decision of {@code runs}, unless a fault has not fired or the window for late work contradicts it. */
-    private Decision confirmDecision(Trial trial, Baseline baseline, Runs runs)
+    private Decision confirmDecision(Trial trial, Baseline baseline, Runs runs, AnswerMode mode)
             throws TargetException, IOException, InterruptedException {
         Decision decision = runs.decision();
         List<Fault> missedFaults = new ArrayList<>();
@@ -215,13 +227,13 @@ final class ExperimentJudge {
         if (!missedFaults.isEmpty()) {
             Fault fault = missedFaults.get(0);
             // A replay, or another worker, has not yet seen the rare call that the fault aims at.
-            if (fault.getLocation().contains("@")) {
+            if (mode == AnswerMode.REQUIRED && fault.getLocation().contains("@")) {
                 bed.extendBaselines(trial, fault.getLocation());
             }
-            if (bed.isResumed.getAndSet(false)) {
+            if (mode == AnswerMode.REQUIRED && bed.isResumed.getAndSet(false)) {
                 bed.invalidations.invalidateAnswers(fault + " was reached before the interruption, and is not now");
             }
-            return new Decision(decision.sample(), fault + " did not fire, since no run made its call");
+            return new Decision(decision.sample(), fault + RunNotes.UNREACHED_SUFFIX + (decision.isPass() ? "" : "; " + decision.flakiness()));
         }
         if (decision.isPass() && bed.file.isStateless()) {
             watchSubsets(trial, baseline);
@@ -329,7 +341,7 @@ final class ExperimentJudge {
             throws TargetException, IOException, InterruptedException {
         Experiment subset = trial.deriveExperiment(faults);
         if (!bed.settleTimes.hasPassed(subset)) {
-            judgeExperiment(subset, true);
+            judgeExperiment(subset, AnswerMode.TENTATIVE);
             trial.checkCurrent();
         }
         return bed.settleTimes.hasPassed(subset);
@@ -340,7 +352,7 @@ final class ExperimentJudge {
             throws TargetException, IOException, InterruptedException {
         Experiment subset = trial.deriveExperiment(faults);
         if (trial.knowledge().findReach(subset) == null) {
-            judgeExperiment(subset, false);
+            judgeExperiment(subset, AnswerMode.UNWATCHED);
         }
         trial.checkCurrent();
         return trial.knowledge().findReach(subset);
@@ -435,7 +447,7 @@ final class ExperimentJudge {
 
     private @Nullable String describeFlakiness(Experiment experiment, Decision decision) {
         String reason = bed.failures.getReason(experiment);
-        return decision.flakiness() == null || reason.isEmpty()
+        return decision.flakiness() == null || reason.isEmpty() || decision.flakiness().endsWith(RunNotes.UNREACHED_SUFFIX)
                 ? decision.flakiness()
                 : decision.flakiness() + " (" + reason + ")";
     }

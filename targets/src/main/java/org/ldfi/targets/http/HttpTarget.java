@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,8 +49,17 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
+        return judgeExperiment(experiment, skipsLateWork ? AnswerMode.UNWATCHED : AnswerMode.REQUIRED);
+    }
+
+    @Override
+    public Evidence runTentative(Experiment experiment) throws TargetException {
+        return judgeExperiment(experiment, AnswerMode.TENTATIVE);
+    }
+
+    private Evidence judgeExperiment(Experiment experiment, AnswerMode mode) throws TargetException {
         return performAction(() -> {
-            Evidence evidence = routing.judgeExperiment(experiment, !skipsLateWork);
+            Evidence evidence = routing.judgeExperiment(experiment, mode);
             bed.recordAnswer();
             Experiment localExperiment = bed.getKnowledge().aliases.resolveExperiment(experiment);
             return completeEvidence(
