@@ -5,10 +5,11 @@ Found by CI.
 **How it showed.** Now and then, a correct system whose copies share a file ended as `incomplete`.
 
 **Cause.** The other copy failed a response, and only one of its windows. `FailedResponseWatch` recorded that as a gap, which outlasted the new search with one
-copy.
+copy. So did the gaps of a check whose outcome changed, and of a call that could not be repeated.
 
-**Fix.** The watch first reduces the system to one copy, which ends the trial. It records the gap only if its trial is still current.
+**Fix.** `CoverageGaps` withdraws those gaps when the copies prove to disturb each other, and ignores any that an earlier trial adds afterwards. The watch of a failed response first tries
+one copy. No other restart withdraws a gap: it explains nothing, and a rare event may not recur.
 
-**Test.** `RealServicesIT.copiesThatShareAFileGiveNoFalseFinding`, which fails without the fix only in some runs.
+**Test.** `PassEvidenceIT.theGapsOfCopiesThatDisturbedEachOtherDoNotOutlastTheirSearch`.
 
 **Cost.** If a late failure really varies, the search starts again once.

@@ -21,6 +21,9 @@ public interface CampaignContext {
     /** Adds a discovery that contradicts each pass of {@code experiment} that began without it. */
     void addFailure(String text, Experiment experiment);
 
+    /** Adds the discovery of a coverage gap with {@code notice}. The results of a later search must carry that notice themselves. */
+    void addGap(String text, String notice);
+
     /** Adds a discovery that invalidates all results so far. */
     void restartSearch(String text, String reason);
 

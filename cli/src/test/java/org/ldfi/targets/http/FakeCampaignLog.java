@@ -32,6 +32,11 @@ final class FakeCampaignLog implements CampaignContext {
     }
 
     @Override
+    public void addGap(String text, String notice) {
+        addDiscovery(text);
+    }
+
+    @Override
     public void restartSearch(String text, String reason) {
         addDiscovery(text);
         restartReasons.add(reason);

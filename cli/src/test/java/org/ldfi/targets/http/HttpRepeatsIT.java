@@ -1,6 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.model.Experiment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.RunNotes;
 import org.ldfi.targets.ProvisionalAnswers;
@@ -247,6 +248,51 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         assertThat(answers.pollInvalidation()).isNull();
         factory.openTarget().run(experiment);
         assertThat(answers.pollInvalidation()).contains("was reached before the interruption");
+    }
+
+    @Test
+    void theGapThatAnIdleWorkerSeesReachesTheAnswersOfAnother() throws Exception {
+        AtomicReference<FakeServices.Call> lastCall = new AtomicReference<>();
+        services.addService("entry", "", call -> {
+            lastCall.set(call);
+            return 200;
+        });
+        services.addService("a", "", call -> 200);
+        FakeCampaignLog log = new FakeCampaignLog();
+        try (TargetFactory idleFactory = services.createFactory("path: /", "late_window_ms: 1")) {
+            idleFactory.joinCampaign(log);
+            runExperiment(idleFactory);
+
+            services.forwardCall(lastCall.get(), "a/x");
+
+            await().atMost(FakeServices.LONG_TIMEOUT)
+                    .until(() -> log.listDiscoveries(0).toString().contains(RunNotes.GAP_PREFIX));
+        }
+        TargetFactory otherFactory = services.createFactory("path: /", "late_window_ms: 1");
+        otherFactory.joinCampaign(log);
+        assertThat(runExperiment(otherFactory).notes().remarks())
+                .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX + "the call a.post.x came after"));
+    }
+
+    @Test
+    void aCheckThatFailsWhileTheServicesAreStoppedIsNotLogged() throws Exception {
+        services.addService("entry", "", call -> Math.min(200, services.forwardCall(call, "a/x")));
+        services.addService("a", "", call -> 200);
+        TargetFactory factory = services.createFactory(
+                "path: /",
+                "late_window_ms: 60000\nexpect: {command: 'test -z \"$LDFI_FAULTS\" ||"
+                        + " { touch checking; until test -e stopped; do sleep 0.05; done; exit 1; }'}");
+        FakeCampaignLog log = new FakeCampaignLog();
+        ProvisionalAnswers answers = factory.deferLateWork().orElseThrow();
+        factory.joinCampaign(log);
+        Future<Evidence> answer = services.executor.submit(() -> runExperiment(factory, "error:a.post.x@1"));
+        await().atMost(FakeServices.LONG_TIMEOUT).until(() -> Files.exists(directory.resolve("checking")));
+
+        answers.abortWork();
+        Files.createFile(directory.resolve("stopped"));
+
+        assertThatThrownBy(answer::get).hasMessageContaining("the services have been stopped");
+        assertThat(log.listDiscoveries(0)).noneMatch(text -> text.contains("FailedCheck"));
     }
 
     @Test

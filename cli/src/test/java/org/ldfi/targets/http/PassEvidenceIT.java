@@ -29,6 +29,7 @@ import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
 
@@ -94,6 +95,23 @@ class PassEvidenceIT extends CampaignTestBase {
 
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
         assertThat(hasGap(judgement)).isFalse();
+    }
+
+    @Test
+    void theGapsOfCopiesThatDisturbedEachOtherDoNotOutlastTheirSearch() throws Exception {
+        String check =
+                KEYED_CHECK.replace("_ID'", "_ID || { touch $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID.checked; exit 1; }'");
+        String text = formatFile("disturbed_copy --after-check", check).replace("copies: 1\n", "");
+        try (TargetFactory factory = createFactory(text)) {
+            ProvisionalAnswers answers = factory.deferLateWork().orElseThrow();
+            judgePlan(factory, "b");
+            assertThat(hasGap(judgePlan(factory, "a", ERROR))).isTrue();
+
+            assertThat(hasGap(judgePlan(factory, "b", ERROR))).isFalse();
+
+            assertThat(answers.pollInvalidation()).contains("disturbed each other");
+            assertThat(answers.listNotices()).noneMatch(notice -> notice.startsWith(RunNotes.GAP_PREFIX));
+        }
     }
 
     private static boolean hasGap(Judgement judgement) {

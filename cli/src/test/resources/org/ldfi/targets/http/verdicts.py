@@ -104,6 +104,18 @@ def serve_late_repair(request: Request) -> int:
     return 200
 
 
+def serve_disturbed_copy(request: Request) -> int:
+    """As beside another copy: plan `a` is late_repair, and with `b`, one request after a failed one fails too."""
+    if request.query.endswith("_a"):
+        return serve_late_repair(request)
+    marker_path = Path(os.environ["COUNT_FILE"]).with_suffix(".disturbed")
+    if state.get("is_broken") and not marker_path.exists():
+        marker_path.touch()
+        return 500
+    state["is_broken"] = not call_store(request)
+    return 500 if state["is_broken"] else 200
+
+
 def serve_late_outbox(request: Request) -> int:
     """Records each message; after a failed call, only once the check has missed it."""
     path = SCRATCH_DIRECTORY / request.query.split("_")[0]

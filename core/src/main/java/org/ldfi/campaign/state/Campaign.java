@@ -498,7 +498,8 @@ public final class Campaign {
         } else {
             getForeignReplay().archiveResult();
         }
-        Verdicts.setVerdict(summary, reason, message);
+        Verdicts.setVerdict(
+                summary, Verdicts.addGaps(record.getStatusBuilder(), discoveries.getGapNotices(), reason), message);
         record.clearProgress().setEndedAtMs(step.timeMs()).setEndCount(record.getEndCount() + 1);
         failedAttempts.removeAllTasks();
         running = null;

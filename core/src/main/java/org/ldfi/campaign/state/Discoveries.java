@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.DiscoveryRecord;
 import org.ldfi.campaign.proto.TaskReport;
@@ -18,6 +19,7 @@ public final class Discoveries {
 
     private final List<Discovery> discoveries = new ArrayList<>();
     private final Set<String> texts = new HashSet<>();
+    private final Set<String> gapNotices = new TreeSet<>();
     private final DiscoveryRecord.Builder record;
     private boolean needsOneMachine;
 
@@ -45,7 +47,10 @@ public final class Discoveries {
                         && !discovery.getTargetVersion().isEmpty()
                         && !targetVersion.equals(discovery.getTargetVersion());
                 String reason = isOtherBuild ? "" : findRestartReason(discovery, data, membership);
-                addDiscovery(discovery.toBuilder().setRestartReason(reason).build());
+                addDiscovery(discovery.toBuilder()
+                        .setRestartReason(reason)
+                        .setGapNotice(isOtherBuild ? "" : discovery.getGapNotice())
+                        .build());
                 if (!reason.isEmpty()) {
                     record.setPendingRestartReason(reason);
                     lastReason = reason;
@@ -78,6 +83,11 @@ public final class Discoveries {
         discoveries.add(discovery);
         texts.add(discovery.getText());
         needsOneMachine |= discovery.getNeedsOneMachine();
+        if (!discovery.getRestartReason().isEmpty()) {
+            gapNotices.clear();
+        } else if (!discovery.getGapNotice().isEmpty()) {
+            gapNotices.add(discovery.getGapNotice());
+        }
     }
 
     /** Returns whether {@code report} belongs to an earlier search, or is a pass that began without a failure of its experiment. */
@@ -94,6 +104,11 @@ public final class Discoveries {
             }
         }
         return false;
+    }
+
+    /** Returns the coverage gaps that were logged during the current search. */
+    Set<String> getGapNotices() {
+        return gapNotices;
     }
 
     boolean isRestartPending() {
@@ -120,6 +135,7 @@ public final class Discoveries {
     void clearDiscoveries() {
         discoveries.clear();
         texts.clear();
+        gapNotices.clear();
         record.clear();
         needsOneMachine = false;
     }

@@ -1,7 +1,9 @@
 package org.ldfi.campaign.state;
 
+import java.util.Set;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
@@ -21,6 +23,18 @@ final class Verdicts {
         summary.setVerdict(reason == StopReason.STOP_REASON_COMPLETE ? answer : Verdict.VERDICT_INCOMPLETE)
                 .setStopReason(reason)
                 .setStopMessage(message);
+    }
+
+    /** Adds {@code gapNotices} to the {@code status} of a campaign that ends for {@code reason}, and returns the reason that they leave. */
+    static StopReason addGaps(CampaignStatus.Builder status, Set<String> gapNotices, StopReason reason) {
+        gapNotices.stream()
+                .filter(notice -> !status.getNoticesList().contains(notice))
+                .forEach(status::addNotices);
+        if (gapNotices.isEmpty() || status.getSummary().getCompleteUpTo() == 0) {
+            return reason;
+        }
+        status.getSummaryBuilder().setCompleteUpTo(0);
+        return reason == StopReason.STOP_REASON_COMPLETE ? StopReason.STOP_REASON_UNTESTED : reason;
     }
 
     /** Retracts the verdict of an ended campaign and returns true if {@code copy} disagrees with the counted result. */

@@ -80,6 +80,11 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     @Override
+    public void addGap(String text, String notice) {
+        reportDiscovery(Discovery.newBuilder().setText(text).setGapNotice(notice));
+    }
+
+    @Override
     public void restartSearch(String text, String reason) {
         reportDiscovery(Discovery.newBuilder().setText(text).setRestartReason(reason));
     }

@@ -203,6 +203,27 @@ class ReportAcceptanceTest {
                 .addDiscoveries(discovery));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGapThatNoResultCarriesPreventsTheVerdictOfItsSearch(boolean restartsSearch) {
+        long id = cluster.submit(definePassingCampaign().setExperimentDelayMs(1_000));
+        TaskReport.Builder report = TaskReport.newBuilder()
+                .setCampaignId(id)
+                .setTaskId(Discoveries.TASK_ID)
+                .addDiscoveries(Discovery.newBuilder().setText("gap").setGapNotice("a late call"));
+        if (restartsSearch) {
+            report.addDiscoveries(Discovery.newBuilder().setText("restart").setRestartReason("one copy"));
+        }
+
+        sendReport(report);
+
+        cluster.awaitEnd(id, 10 * TIMEOUT_MS);
+        assertThat(cluster.getStatus(id).getSummary().getVerdict())
+                .isEqualTo(restartsSearch ? Verdict.VERDICT_NO_BUG : Verdict.VERDICT_INCOMPLETE);
+        assertThat(cluster.getStatus(id).getNoticesList().contains("a late call"))
+                .isEqualTo(!restartsSearch);
+    }
+
     @Test
     void aLateFailureOfARetiredWorkerIsRefused() {
         awaitPass(definePassingCampaign());

@@ -1,6 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +18,7 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.Deployment.AddressSwap;
 import org.ldfi.targets.http.ExclusiveAccess.Action;
+import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
 
 /**
  * Makes a crash fire if callers choose replicas by a hash of their addresses, and the process that named it had other ports. For that

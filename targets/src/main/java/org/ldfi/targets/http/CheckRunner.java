@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
-import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.StepClient.Response;
@@ -137,9 +136,10 @@ final class CheckRunner {
         Check unusedCheck = new Check(check.copy(), faultFree, UUID.randomUUID().toString(), control, false);
         if (response.status() != HttpURLConnection.HTTP_ACCEPTED || runCommand(unusedCheck, true) == null) {
             trial.bed()
-                    .notices
-                    .add(
-                            RunNotes.GAP_PREFIX + "after a run of ["
+                    .gaps
+                    .addGap(
+                            trial,
+                            "after a run of ["
                                     + check.experiment().faults()
                                     + "], expect.command failed once later requests had been served ("
                                     + failure.reason()
@@ -185,6 +185,8 @@ final class CheckRunner {
         for (long intervalNanos = Trial.POLL_INTERVAL.toNanos();
                 endNanos - clock.getNanos() > 0;
                 intervalNanos += intervalNanos / 2) {
+            // The check also fails if a signal has stopped the services.
+            trial.bed().pool.checkOpen();
             publishFailedCheck(trial, check, clock.getNanos() - startNanos);
             trial.awaitTime(Duration.ofNanos(Math.min(intervalNanos, endNanos - clock.getNanos())));
             if (runCheck(check) == null) {
@@ -212,8 +214,9 @@ final class CheckRunner {
         if (faultFree.equals(trial.experiment())) {
             repairNanosByRequest.merge(faultFree, delayNanos, Math::max);
         } else if (!bed.settleTimes.needsHold(trial.experiment()) && !isUsualDelay(trial, delayNanos)) {
-            bed.notices.add(
-                    RunNotes.GAP_PREFIX + "expect.command failed after a run of ["
+            bed.gaps.addGap(
+                    trial,
+                    "expect.command failed after a run of ["
                             + trial.experiment().faults() + "], and passed later without any call. If it"
                             + " awaits work in the background, raise settle_ms above the time of that work; if it saw a violation that has vanished, make it read state that lasts");
         } else {

@@ -62,6 +62,9 @@ sealed interface Discovery {
     /** See {@link CallNames}. */
     record NamingRule(List<String> rule) implements Discovery {}
 
+    /** See {@link CoverageGaps}. */
+    record Gap(UUID id, String notice, boolean mayBeInterference) implements Discovery {}
+
     /** Some call comes only after many requests. */
     record RareCall() implements Discovery {}
 

@@ -53,6 +53,8 @@ final class DiscoveryChannel {
                 && run.explanation() == null
                 && !run.experiment().faults().isEmpty()) {
             campaign.addFailure(text, run.experiment().toExperiment());
+        } else if (discovery instanceof Discovery.Gap gap && !isPolled) {
+            campaign.addGap(text, gap.notice());
         } else {
             campaign.addDiscovery(text);
         }

@@ -233,7 +233,9 @@ final class ExperimentJudge {
             if (mode == AnswerMode.REQUIRED && bed.isResumed.getAndSet(false)) {
                 bed.invalidations.invalidateAnswers(fault + " was reached before the interruption, and is not now");
             }
-            return new Decision(decision.sample(), fault + RunNotes.UNREACHED_SUFFIX + (decision.isPass() ? "" : "; " + decision.flakiness()));
+            return new Decision(
+                    decision.sample(),
+                    fault + RunNotes.UNREACHED_SUFFIX + (decision.isPass() ? "" : "; " + decision.flakiness()));
         }
         if (decision.isPass() && bed.file.isStateless()) {
             watchSubsets(trial, baseline);
@@ -447,7 +449,9 @@ final class ExperimentJudge {
 
     private @Nullable String describeFlakiness(Experiment experiment, Decision decision) {
         String reason = bed.failures.getReason(experiment);
-        return decision.flakiness() == null || reason.isEmpty() || decision.flakiness().endsWith(RunNotes.UNREACHED_SUFFIX)
+        return decision.flakiness() == null
+                        || reason.isEmpty()
+                        || decision.flakiness().endsWith(RunNotes.UNREACHED_SUFFIX)
                 ? decision.flakiness()
                 : decision.flakiness() + " (" + reason + ")";
     }

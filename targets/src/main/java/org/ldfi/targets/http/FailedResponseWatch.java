@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
-import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CheckRunner.Check;
 import org.ldfi.targets.http.CopyPool.Lease;
@@ -100,16 +99,18 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
             }
         }
         if (samples.stream().anyMatch(Sample::isCounted)) {
-            // Copies that share state also make the outcome vary, and a gap outlasts the restart of the search.
+            // Copies that share state also make the outcome vary.
             bed.reduceToOneCopy();
             trial.checkCurrent();
         }
         samples.stream()
                 .filter(Sample::isCounted)
                 .findFirst()
-                .ifPresent(sample -> bed.notices.add(RunNotes.GAP_PREFIX + "only some failed runs under ["
-                        + trial.experiment().faults() + "] were followed by a further failure: "
-                        + Objects.requireNonNull(sample.run().failure()).reason()));
+                .ifPresent(sample -> bed.gaps.addGap(
+                        trial,
+                        "only some failed runs under ["
+                                + trial.experiment().faults() + "] were followed by a further failure: "
+                                + Objects.requireNonNull(sample.run().failure()).reason()));
         return null;
     }
 

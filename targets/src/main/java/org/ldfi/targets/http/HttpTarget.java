@@ -1,6 +1,5 @@
 package org.ldfi.targets.http;
 
-import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import org.ldfi.model.TargetException;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.ExclusiveAccess.Action;
+import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
 
 /**
  * Real services as a target. An answer is final: it is given after the window for its late work. Only a discovery about all runs, such
@@ -127,6 +127,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
 
     @Override
     public List<String> listNotices() {
+        bed.getKnowledge();
         return listNotices(experiment -> true);
     }
 

@@ -50,6 +50,7 @@ final class TestBed implements AutoCloseable {
     final Set<String> notices = new ConcurrentSkipListSet<>();
 
     final SettleTimes settleTimes;
+    final CoverageGaps gaps;
 
     final CopyPool pool;
     final RunExecutor executor;
@@ -91,12 +92,13 @@ final class TestBed implements AutoCloseable {
 
         this.pool = new CopyPool(file, names, client, exclusiveAccess.getRevocationFile());
         this.executor = new RunExecutor(file, client, settleTimes, untraced, backgroundCommands);
+        this.gaps = new CoverageGaps(this);
     }
 
     /** Returns the knowledge of the current version, after taking account of the late calls and of other processes' discoveries. */
     synchronized Knowledge getKnowledge() {
         discoveries.pollDiscoveries().forEach(this::adoptDiscovery);
-        pool.listCopies().forEach(copy -> settleTimes.pollLateCalls(copy.getRegistry()));
+        gaps.publishGaps();
         // The other workers must have a rule before the search that it restarts.
         names.listRules().forEach(rule -> discoveries.publishDiscovery(new Discovery.NamingRule(rule)));
         if (!discoveries.isPolled) {
@@ -126,11 +128,13 @@ final class TestBed implements AutoCloseable {
             occasionalInstances.add(occasional.instance());
         } else if (discovery instanceof Discovery.NamingRule naming) {
             names.adoptRule(naming.rule());
+        } else if (discovery instanceof Discovery.Gap gap) {
+            gaps.adoptGap(gap);
         } else if (discovery instanceof Discovery.RareCall) {
             hasRareCall = true;
             invalidations.invalidateTrials();
         } else if (discovery instanceof Discovery.SingleCopy && pool.reduceToOneCopy()) {
-            failures.explainByInterference();
+            explainByInterference();
         } else if (discovery instanceof Discovery.Invalidation invalidation) {
             // If the caller polls, an earlier process ended before it had discarded its results.
             invalidations.adoptInvalidation(invalidation.reason());
@@ -257,13 +261,16 @@ final class TestBed implements AutoCloseable {
                     invalidations.invalidateAnswersOnce(
                             "only some later requests call " + call.instance() + ", which now gets faults too");
                 }
-                notices.add(
-                        followsFaults
-                                ? RunNotes.UNTESTED_PREFIX + call.callName()
-                                        + " (only requests that followed faults made that call, so it got no faults there)"
-                                : RunNotes.GAP_PREFIX + "a request without faults made the call "
-                                        + call.callName()
-                                        + ", but none that ldfi could repeat, so it got no faults. Add a step that causes it or, if it has no trace context, list it under 'ignore'");
+                if (followsFaults) {
+                    notices.add(RunNotes.UNTESTED_PREFIX + call.callName()
+                            + " (only requests that followed faults made that call, so it got no faults there)");
+                } else {
+                    gaps.addGap(
+                            trial,
+                            "a request without faults made the call "
+                                    + call.callName()
+                                    + ", but none that ldfi could repeat, so it got no faults. Add a step that causes it or, if it has no trace context, list it under 'ignore'");
+                }
             }
         }
     }
@@ -304,10 +311,17 @@ final class TestBed implements AutoCloseable {
         if (pool.reduceToOneCopy()) {
             discoveries.publishDiscovery(new Discovery.SingleCopy());
             reportSharedState();
-            failures.explainByInterference();
+            explainByInterference();
             invalidations.invalidateAnswersOnce(
                     "the copies of the services disturbed each other, as if they shared state; only one runs from now on");
         }
+    }
+
+    /** Withdraws the failures and gaps that other copies may have caused. Those that are real recur with one copy. */
+    private synchronized void explainByInterference() {
+        failures.explainByInterference();
+        gaps.explainByInterference(knowledge.version);
+        invalidations.invalidateTrials();
     }
 
     /** Completes a start: awaits its calls, and sends the requests that the services file counts as part of it. */
@@ -332,6 +346,7 @@ final class TestBed implements AutoCloseable {
 
     @Override
     public void close() {
+        gaps.close();
         clock.close();
         pool.close();
         exclusiveAccess.close();
