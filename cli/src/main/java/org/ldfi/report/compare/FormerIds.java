@@ -93,11 +93,15 @@ final class FormerIds {
         return earlier.cause().hasEarlierFormat() && hasFormerId(finding, earlier);
     }
 
-    /** Returns whether {@code exact} has the id of {@code coarse} as a former id, the same result and the same kind of effect. */
+    /** Returns whether {@code exact} has the id of {@code coarse} as a former id, the same result and the same kind of effect. One
+     * run has one result, although only the inferred search knows it if the run has lost its spans. */
     static boolean hasFormerId(FindingRecord exact, FindingRecord coarse) {
         return exact.cause().listFormerIds().contains(coarse.id())
                 && (exact.cause().result().equals(coarse.cause().result())
-                        || exact.cause().result().equals(ClientResult.maskResult(coarse.reason())))
+                        || exact.cause().result().equals(ClientResult.maskResult(coarse.reason()))
+                        || (!coarse.cause().hasEarlierFormat()
+                                && isSameRun(coarse, exact)
+                                && exact.reason().equals(coarse.reason())))
                 && (ProblemGroups.getKind(exact) == ProblemGroups.getKind(coarse)
                         || exact.reason().equals(coarse.reason()));
     }
