@@ -59,7 +59,7 @@ class RejoinIT {
         assertThat(cluster.runClusterCommand("replace", OLD).assertExitCode(2).err())
                 .contains("may hold the only copy");
         assertThat(cluster.runClusterCommand("recover").assertExitCode(2).out()).contains("What may be lost", CURRENT);
-        cluster.awaitReport(RejoinIT::isWaitingForCurrent);
+        assertThat(cluster.getReport()).matches(RejoinIT::isWaitingForCurrent);
         cluster.runClusterCommand("recover", "--accept-data-loss").assertExitCode(0);
         Submissions.submitAll(cluster, "recovered", 1);
         assertThat(countReasons(cluster.getReport(), CURRENT + " does not answer"))

@@ -54,7 +54,7 @@ class GrpcCampaignIT {
             Path file = Files.writeString(
                     directory.resolve("services.yaml"),
                     services.formatServicesFile(
-                            "{service: entry, path: /, timeout_ms: 5000}", "warm_up_requests: 3\nrepeats: 1"));
+                            "{service: entry, path: /, timeout_ms: 2000}", "warm_up_requests: 3\nrepeats: 1"));
 
             runLdfi(
                             "run",

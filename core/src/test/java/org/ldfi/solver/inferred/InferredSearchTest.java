@@ -77,7 +77,7 @@ class InferredSearchTest {
 
     @Test
     void handlerThatNoModelExplainsHandsOverToTheWholeRunSearch() throws InterruptedException {
-        String calls = IntStream.range(0, 8)
+        String calls = IntStream.range(0, 30)
                 .mapToObj(row -> "{call: rows.get, name: row-" + row + ", map: {timeout: ok, unavailable: ok}}")
                 .collect(Collectors.joining(", "));
         Mesh mesh = createMesh(
@@ -111,7 +111,7 @@ class InferredSearchTest {
 
     @Test
     void targetThatDeclaresNoPromisesGetsTheWholeRunSearch() throws InterruptedException {
-        String calls = IntStream.range(0, 8)
+        String calls = IntStream.range(0, JOIN_WIDTH)
                 .mapToObj(row ->
                         "{call: rows.get, name: row-" + row + ", timeout_ms: 9, map: {timeout: ok, unavailable: ok}}, ")
                 .collect(Collectors.joining());
