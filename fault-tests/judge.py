@@ -9,6 +9,7 @@ from pathlib import Path
 
 import operation_checks
 import result_checks
+import rollback_checks
 import status_checks
 from run_record import RunRecord, read_run
 from topology import Topology
@@ -26,11 +27,15 @@ CHECKS: tuple[Callable[[RunRecord], Iterator[str]], ...] = (
     result_checks.check_findings_failed_twice,
     result_checks.check_findings_replay,
     result_checks.check_answers_equal_expected_files,
+    result_checks.check_campaigns_agree_on_experiments,
+    result_checks.check_campaigns_agree_on_findings,
     status_checks.check_reads_show_the_expected_verdict,
     result_checks.check_exported_results_were_reported,
     result_checks.check_tasks_are_counted_once,
     result_checks.check_experiments_are_counted_once,
     status_checks.check_no_verdict_while_degraded,
+    status_checks.check_no_unread_verdict_while_degraded,
+    rollback_checks.check_history_before_each_rollback,
     status_checks.check_minority_answers_no_reads,
     status_checks.check_cluster_status_shows_degradation,
     operation_checks.check_cluster_recovers,

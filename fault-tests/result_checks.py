@@ -5,8 +5,19 @@ from collections.abc import Iterator
 
 from load import get_replay_identity
 from rollback import ROLLED_BACK_PREFIX
-from run_record import SAVED_DISPOSITIONS, Campaign, Experiment, Export, RunRecord, parse_experiment, parse_judgement
+from run_record import (
+    SAVED_DISPOSITIONS,
+    Campaign,
+    Experiment,
+    Export,
+    Judgement,
+    RunRecord,
+    parse_experiment,
+    parse_judgement,
+)
 from topology import Topology
+
+ANSWER_KEYS = ("id", "affected_request_count", "fault_set_count")
 
 
 def list_exports(run: RunRecord) -> list[tuple[Campaign, Export]]:
@@ -93,3 +104,26 @@ def check_answers_equal_expected_files(run: RunRecord) -> Iterator[str]:
             yield f"{campaign}: {len(unexpected)} sets are not in the expected file, such as {min(unexpected)}"
         if len(set(export.fault_sets)) != len(export.fault_sets):
             yield f"{campaign}: fault-sets prints a set more than once"
+
+
+def check_campaigns_agree_on_experiments(run: RunRecord) -> Iterator[str]:
+    """The meshes are deterministic, so an experiment has one judgement in all campaigns, whatever its request."""
+    first_results: dict[tuple[str, Experiment], tuple[Campaign, Judgement]] = {}
+    for campaign, export in list_exports(run):
+        for experiment, judgement in export.experiments:
+            # A probe_id is unique only within its campaign.
+            if experiment.probe_id == 0:
+                other, expected = first_results.setdefault((campaign.workload.mesh, experiment), (campaign, judgement))
+                if judgement != expected:
+                    yield f"{campaign}: {experiment} has {judgement}, but {expected} in {other}"
+
+
+def check_campaigns_agree_on_findings(run: RunRecord) -> Iterator[str]:
+    """Complete campaigns of one workload have one answer, also for the requests that have no expected file."""
+    first_answers: dict[str, tuple[Campaign, set[tuple[object, ...]]]] = {}
+    for campaign, export in list_exports(run):
+        if export.result["stop_reason"] == "complete":
+            answer = {tuple(finding[key] for key in ANSWER_KEYS) for finding in export.result["findings"]}
+            other, expected = first_answers.setdefault(campaign.workload_name, (campaign, answer))
+            if answer != expected:
+                yield f"{campaign} and {other} differ in the findings {answer ^ expected}, given as {ANSWER_KEYS}"

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import history
 from history import Fault, Json, Operation, read_json_lines
-from rollback import ROLLED_BACK_PREFIX, mark_rolled_back_operations, overlaps_rollback
+from rollback import ROLLBACK_KIND, ROLLED_BACK_PREFIX, mark_rolled_back_operations, overlaps_rollback
 from workloads import WORKLOADS, FaultSet, Workload
 
 SAVED_DISPOSITIONS = ("counted", "duplicate")
@@ -153,10 +153,8 @@ def read_export(directory: Path) -> Export | None:
     )
 
 
-def read_run(directory: Path) -> RunRecord:
-    cluster = json.loads((directory / history.CLUSTER_FILE).read_bytes())
-    faults = history.read_faults(directory)
-    operations = mark_rolled_back_operations(faults, history.read_operations(directory))
+def list_campaigns(operations: list[Operation]) -> list[Campaign]:
+    """Returns the campaigns without their exports."""
     campaigns: dict[str, Campaign] = {}
     first_attempt_ms: dict[str, int] = {}
     for operation in operations:
@@ -164,8 +162,27 @@ def read_run(directory: Path) -> RunRecord:
             key, workload_name = operation.parameters["key"], operation.parameters["workload"]
             start_ms = first_attempt_ms.setdefault(key, operation.start_ms)
             if operation.name == "submit" and operation.exit_code == 0 and key not in campaigns:
-                export = read_export(directory / history.EXPORT_DIRECTORY / key)
-                campaigns[key] = Campaign(operation.response, key, workload_name, start_ms, operation.end_ms, export)
+                campaigns[key] = Campaign(operation.response, key, workload_name, start_ms, operation.end_ms, None)
+    return list(campaigns.values())
+
+
+def truncate_run(run: RunRecord, end_ms: int) -> RunRecord:
+    """Returns the calls and reports that were answered before end_ms. Only rollbacks that had ended apply to them."""
+    faults = [fault for fault in run.faults if fault.kind != ROLLBACK_KIND or fault.end_ms < end_ms]
+    calls = [replace(call, name=call.name.removeprefix(ROLLED_BACK_PREFIX)) for call in run.operations]
+    operations = mark_rolled_back_operations(faults, [call for call in calls if call.end_ms < end_ms])
+    reports = [
+        mark_rolled_back_report(faults, replace(each, disposition=each.disposition.removeprefix(ROLLED_BACK_PREFIX)))
+        for each in run.reports
+        if each.disposition and each.acknowledged_ms and each.acknowledged_ms < end_ms
+    ]
+    return replace(run, faults=faults, operations=operations, reports=reports, campaigns=list_campaigns(operations))
+
+
+def read_run(directory: Path) -> RunRecord:
+    cluster = json.loads((directory / history.CLUSTER_FILE).read_bytes())
+    faults = history.read_faults(directory)
+    operations = mark_rolled_back_operations(faults, history.read_operations(directory))
     worker_paths = sorted((directory / history.WORKER_HISTORY_DIRECTORY).iterdir())
     return RunRecord(
         coordinators=[node["name"] for node in cluster["coordinators"]],
@@ -175,5 +192,8 @@ def read_run(directory: Path) -> RunRecord:
         faults=faults,
         operations=operations,
         reports=[mark_rolled_back_report(faults, report) for path in worker_paths for report in read_reports(path)],
-        campaigns=list(campaigns.values()),
+        campaigns=[
+            replace(campaign, export=read_export(directory / history.EXPORT_DIRECTORY / campaign.key))
+            for campaign in list_campaigns(operations)
+        ],
     )

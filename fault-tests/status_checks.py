@@ -8,6 +8,7 @@ from history import Json, Operation
 from rollback import ROLLED_BACK_PREFIX
 from run_record import SAVED_DISPOSITIONS, Campaign, Experiment, RunRecord
 from topology import Topology
+from verdict_time import find_latest_verdict_times_ms
 
 # A barrier lasts less than 2 s. The rest allows for the commit of a verdict that was proposed before the fault.
 BARRIER_BOUND_MS = 5000
@@ -156,15 +157,33 @@ def check_no_verdict_while_degraded(run: RunRecord) -> Iterator[str]:
             if not any(is_visible):
                 continue
             latest_ms = min(seen.end_ms for seen, visible in zip(observations, is_visible) if visible)
-            for seen, visible in zip(observations, is_visible):
-                if not visible and seen.start_ms < latest_ms:
-                    earliest_ms = max(earliest_ms, seen.start_ms - BARRIER_BOUND_MS)
-            if earliest_ms > latest_ms:
-                yield f"{campaign}: {name} was visible at {latest_ms}, but a later result was counted at {earliest_ms}"
-            elif not (topology := Topology(run, earliest_ms, latest_ms)).can_complete_barrier():
-                yield f"{campaign}: {name} was issued between {earliest_ms} and {latest_ms}, during {topology}"
-            elif Topology(run, earliest_ms - DETECTION_BOUND_MS, latest_ms).has_cut_coordinator_link():
-                yield f"{campaign}: {name} was issued between {earliest_ms} and {latest_ms}, despite {topology}"
+            absences = [seen for seen, visible in zip(observations, is_visible) if not visible]
+            yield from check_barrier(run, f"{campaign}: {name}", absences, earliest_ms, latest_ms)
+
+
+def check_no_unread_verdict_while_degraded(run: RunRecord) -> Iterator[str]:
+    """Covers a final verdict that was issued during a fault and first read after it."""
+    latest_ms_by_key = find_latest_verdict_times_ms(run)
+    for campaign in run.campaigns:
+        if latest_ms := latest_ms_by_key.get(campaign.key):
+            absences = [seen for seen in list_observations(run, campaign) if not seen.has_verdict]
+            earliest_ms = find_last_result_ms(run, campaign)
+            yield from check_barrier(run, f"{campaign}: the verdict", absences, earliest_ms, latest_ms)
+
+
+def check_barrier(
+    run: RunRecord, name: str, absences: list[Observation], earliest_ms: int, latest_ms: int
+) -> Iterator[str]:
+    """Checks a verdict whose barrier lies between earliest_ms and latest_ms. absences are the reads that lack it."""
+    for seen in absences:
+        if seen.start_ms < latest_ms:
+            earliest_ms = max(earliest_ms, seen.start_ms - BARRIER_BOUND_MS)
+    if earliest_ms > latest_ms:
+        yield f"{name} was issued by {latest_ms}, but a later result was counted at {earliest_ms}"
+    elif not (topology := Topology(run, earliest_ms, latest_ms)).can_complete_barrier():
+        yield f"{name} was issued between {earliest_ms} and {latest_ms}, during {topology}"
+    elif Topology(run, earliest_ms - DETECTION_BOUND_MS, latest_ms).has_cut_coordinator_link():
+        yield f"{name} was issued between {earliest_ms} and {latest_ms}, despite {topology}"
 
 
 def find_last_result_ms(run: RunRecord, campaign: Campaign) -> int:

@@ -20,8 +20,10 @@ FINDING = {"id": "f", "kind": "violation", "reason": "reason", "evidence_digest"
     "seed": 1,
     "request": {},
     "faults": list(EXPERIMENT.faults),
+    "affected_request_count": 2,
+    "fault_set_count": 1,
 }
-RUNNING = {"id": 1, "key": "key", "verdict": None, "complete_up_to": None, "experiment_count": 1}
+RUNNING = {"id": 1, "key": "key", "verdict": None, "complete_up_to": None, "experiment_count": 1, "elapsed_ms": 0}
 ENDED = RUNNING | {"verdict": "bugs-found", "complete_up_to": 1, "stop_reason": "complete", "findings": [FINDING]}
 EXPORT = Export(ENDED, EXPECTED_SETS, [(EXPERIMENT, JUDGEMENT)])
 CAMPAIGN = Campaign(1, "key", "probe", 10_000, 11_000, EXPORT)
@@ -84,6 +86,21 @@ def add_restore(start_ms: int, end_ms: int, *operations: Operation, report: Repo
     )
 
 
+def add_second_campaign(**changes: Any) -> RunRecord:
+    return add_records(campaigns=replace(CAMPAIGN, campaign_id=2, key="second", export=replace(EXPORT, **changes)))
+
+
+def add_verdict_time(verdict_ms: int) -> RunRecord:
+    """Adds reads with a second campaign, whose elapsed_ms shows that the verdict was proposed by verdict_ms."""
+
+    def create_read(end_ms: int, status: Json) -> Operation:
+        other = RUNNING | {"id": 2, "key": "second", "elapsed_ms": end_ms - 12_000}
+        return create_status(end_ms - 1000, status | {"elapsed_ms": min(end_ms, verdict_ms) - 11_000}, other)
+
+    reads = [create_read(22_000, RUNNING), create_read(23_000, RUNNING), create_read(41_000, ENDED)]
+    return replace(LEGAL_RUN, operations=[*LEGAL_RUN.operations, *reads])
+
+
 LATE_SUBMISSION = Operation("submit", 51_000, 52_000, 0, {"key": "late", "workload": "probe"}, 2)
 REPEATED_RESULT = replace(RESULT, sent_ms=14_000, acknowledged_ms=14_100)
 OTHER_EXPERIMENT = EXPERIMENT._replace(faults=())
@@ -143,6 +160,24 @@ ILLEGAL_RUNS = {
         add_records(faults=Fault("partition", ["c0"], 19_000, 42_000, ["c1"])),
         add_records(operations=create_status(21_000, ENDED)),
     ],
+    "check_no_unread_verdict_while_degraded": [add_verdict_time(38_500)],
+    "check_history_before_each_rollback": [
+        add_restore(50_000, 55_000, create_status(51_000, RUNNING)),
+        add_restore(50_000, 55_000, LATE_SUBMISSION, create_status(53_000, ENDED)),
+        add_restore(50_000, 55_000, replace(SUBMISSION, start_ms=51_000, end_ms=52_000, response=2)),
+        add_restore(12_050, 15_000, create_status(13_000, RUNNING | {"experiment_count": 0})),
+        add_restore(12_050, 15_000, create_status(13_000, ENDED | {"verdict": "no-bug"})),
+        add_restore(12_050, 15_000, report=REPEATED_RESULT),
+        add_restore(21_000, 25_000, create_status(22_000, ENDED)),
+    ],
+    "check_campaigns_agree_on_experiments": [
+        add_second_campaign(experiments=[(EXPERIMENT, JUDGEMENT._replace(outcome="pass"))]),
+    ],
+    "check_campaigns_agree_on_findings": [
+        add_second_campaign(result=ENDED | {"findings": []}),
+        add_second_campaign(result=ENDED | {"findings": [FINDING | {"affected_request_count": 1}]}),
+        add_second_campaign(result=ENDED | {"findings": [FINDING | {"fault_set_count": 2}]}),
+    ],
     "check_minority_answers_no_reads": [
         add_records(faults=Fault("kill", ["c1"], 29_000, 32_000)),
         add_records(faults=Fault("lost-majority", ["c0", "c1"], 39_500, 42_000)),
@@ -187,6 +222,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_verdict_after_the_fault_is_legal(self) -> None:
         self.assertEqual({}, find_violations(LEGAL_RUN))
+
+    def test_a_verdict_whose_age_does_not_reach_back_to_the_fault_is_legal(self) -> None:
+        self.assertEqual({}, find_violations(add_verdict_time(39_500)))
 
     def test_a_nightly_run_with_the_expected_answer_is_legal(self) -> None:
         self.assertEqual({}, find_violations(add_nightly_run(["a"])))
