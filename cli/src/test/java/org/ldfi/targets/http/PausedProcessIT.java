@@ -25,6 +25,13 @@ class PausedProcessIT extends CampaignTestBase {
         assertThat(injectError("pause_in_request").err()).contains("Outcome: pass");
     }
 
+    @Test
+    void aRequestThatFailsAfterAPauseHasTimedOutAHealthCheckIsNoFailure() throws Exception {
+        assertThat(injectError("paused_health_check", "evidence.py", false).err())
+                .contains("Outcome: pass");
+        assertThat(directory.resolve("paused")).exists();
+    }
+
     /** The first process pauses itself for good while it starts its first copy, and so keeps the machine's lock. */
     @Test
     void aPausedProcessDoesNotBlockServicesThatMayRunSideBySide() throws Exception {
@@ -43,8 +50,13 @@ class PausedProcessIT extends CampaignTestBase {
     }
 
     private CommandResult injectError(String role) throws Exception {
-        Path file = writeServices(formatVerdictService("front", role) + formatService("store", "leaf", 1)
-                + formatService("backup", "leaf", 1) + "stateless: true\nrepeats: 1\ncopies: 1");
+        return injectError(role, "verdicts.py", true);
+    }
+
+    private CommandResult injectError(String role, String program, boolean isStateless) throws Exception {
+        Path file = writeServices(
+                formatVerdictService("front", role).replace("verdicts.py", program) + formatService("store", "leaf", 1)
+                        + formatService("backup", "leaf", 1) + "stateless: " + isStateless + "\nrepeats: 1\ncopies: 1");
         Files.writeString(file, Files.readString(file).replace("${run_id}'", "${run_id}', timeout_ms: 5000"));
         return Shell.createInCheckout(directory)
                 .runCommand("export LDFI_PID=$$; exec ldfi inject --fault error:store.get.item@1 --services " + file)

@@ -111,6 +111,26 @@ class RetainedEvidenceIT extends CampaignTestBase {
         assertThat(restartsByWorker.get(0)).isNotEmpty().isEqualTo(restartsByWorker.get(1));
     }
 
+    /**
+     * The second check of a run follows later requests, and only a window has a third. The first and every fifth further check with
+     * {@code checkNumber} fail, and only the first follows a recovery in which the crashed process resumed.
+     */
+    @ParameterizedTest
+    @CsvSource({"0, 2", "2000, 3"})
+    void aFailureAfterACrashedProcessHasResumedNeedsARefutation(int windowMs, int checkNumber) throws Exception {
+        String services = (formatService("front", "front queue", 1) + formatService("worker", "worker queue", 1))
+                        .replace("systems.py", "crashes.py")
+                + "  cache" + REDIS;
+        String check = "expect: {command: 'test -z \"$LDFI_FAULTS\" && exit 0; cd " + directory
+                + "; echo >> $LDFI_RUN_ID; test $(wc -l < $LDFI_RUN_ID) = " + checkNumber
+                + " || exit 0; echo >> checks; echo violated; test $(($(wc -l < checks) % 5)) != 1'}";
+
+        Judgement judgement = judgeFaults(new FakeCampaignLog(), windowMs, services + check, "crash:worker.0");
+
+        assertThat(judgement.outcome()).isNotEqualTo(Outcome.PASS);
+        assertThat(judgement.reason()).contains("violated");
+    }
+
     /** The nonce changes a call's name, so the baseline that has the first call is discarded. */
     @ParameterizedTest
     @CsvSource({"file_cache, true", "file_cache --nonce, true", "file_cache --scratch, false"})

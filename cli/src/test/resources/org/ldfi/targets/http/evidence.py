@@ -1,5 +1,6 @@
 """Services whose failures or calls show in only one kind of run. Usage: as systems.py."""
 import os
+import signal
 import socket
 import sys
 import threading
@@ -63,6 +64,24 @@ def serve_full_disk(request: Request) -> int:
         (PERSISTENT_DIRECTORY / "full").touch()
     is_full = (PERSISTENT_DIRECTORY / "full").exists() and not (PERSISTENT_DIRECTORY / "repaired").exists()
     return 507 if is_full else 200
+
+
+def serve_paused_health_check(request: Request) -> int:
+    """Pauses ldfi once, in the idle time after a failed call. The store is then marked down for the next request."""
+    def pause_if_idle(request_time: float) -> None:
+        if state["last_time"] == request_time and not (PERSISTENT_DIRECTORY / "paused").exists():
+            (PERSISTENT_DIRECTORY / "paused").touch()
+            os.kill(int(os.environ["LDFI_PID"]), signal.SIGSTOP)
+            state["is_marked_down"] = True
+            time.sleep(2)
+            os.kill(int(os.environ["LDFI_PID"]), signal.SIGCONT)
+
+    state["last_time"] = time.monotonic()
+    if state.pop("is_marked_down", False):
+        return 503
+    if not call_store(request):
+        threading.Timer(1, pause_if_idle, [state["last_time"]]).start()
+    return 200
 
 
 def serve_health_fallback(request: Request) -> int:

@@ -1,6 +1,7 @@
 package org.ldfi.targets.http;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ final class ActiveClock implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("active-clock", true));
     private long lastTickNanos = System.nanoTime();
     private long pausedNanos;
+    private long lastPauseEndNanos;
 
     @SuppressWarnings("FutureReturnValueIgnored") // A tick cannot fail.
     ActiveClock() {
@@ -28,9 +30,16 @@ final class ActiveClock implements AutoCloseable {
     /** Returns the length of all pauses, including one that has just ended: another thread may resume before the timer does. */
     synchronized long getPausedNanos() {
         long nowNanos = System.nanoTime();
-        pausedNanos += nowNanos - lastTickNanos > MAX_TICK_NANOS ? nowNanos - lastTickNanos : 0;
+        if (nowNanos - lastTickNanos > MAX_TICK_NANOS) {
+            pausedNanos += nowNanos - lastTickNanos;
+            lastPauseEndNanos = nowNanos;
+        }
         lastTickNanos = nowNanos;
         return pausedNanos;
+    }
+
+    synchronized boolean hasPausedWithin(Duration duration) {
+        return getPausedNanos() > 0 && lastTickNanos - lastPauseEndNanos < duration.toNanos();
     }
 
     /** As {@link System#nanoTime}, without the pauses. */

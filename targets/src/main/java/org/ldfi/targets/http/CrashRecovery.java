@@ -26,6 +26,16 @@ final class CrashRecovery {
 
     private final Map<SystemCopy, Map<RecoveryKey, Resume>> resumesByCopy = new HashMap<>();
 
+    /** For each recovery that a failure has followed: how often its processes have resumed since. */
+    private final Map<RecoveryKey, Integer> resumeCountsByKey = new HashMap<>();
+
+    /**
+     * A {@code failure} that a resumed process may have caused.
+     *
+     * @param isConfirmed whether two consecutive resumes were followed by a failure. Otherwise passes must refute it
+     */
+    record ResumeFailure(Failure failure, boolean isConfirmed) {}
+
     /** The {@code instances} that kept their processes in a recovery, and the value of {@link System#nanoTime} at that time. */
     private record Resume(List<Instance> instances, long nanos) {}
 
@@ -66,25 +76,32 @@ final class CrashRecovery {
 
     /**
      * Makes restarts of all recoveries in which a process of {@code copy} has resumed since its start. An instance that cannot
-     * restart alone keeps its connections from now on.
+     * restart alone keeps its connections from now on. After their first {@code failure}, they keep resuming, to show whether that causes it.
      *
-     * @throws DisturbedRunException if there are any
+     * @throws DisturbedRunException if there are any; it holds {@code failure}
      */
-    synchronized void requireRestarts(SystemCopy copy) throws DisturbedRunException {
+    synchronized void requireRestarts(SystemCopy copy, @Nullable Failure failure) throws DisturbedRunException {
         Map<RecoveryKey, Resume> resumesByKey = resumesByCopy.remove(copy);
-        if (resumesByKey != null) {
-            long startNanos = System.nanoTime() - copy.getAge().toNanos();
-            resumesByKey.values().removeIf(resume -> resume.nanos() - startNanos < 0);
+        if (resumesByKey == null) {
+            return;
+        }
+        long startNanos = System.nanoTime() - copy.getAge().toNanos();
+        resumesByKey.values().removeIf(resume -> resume.nanos() - startNanos < 0);
+        Set<RecoveryKey> keys = resumesByKey.keySet();
+        if (keys.isEmpty()) {
+            return;
+        }
+        boolean isConfirmed = keys.stream().anyMatch(key -> resumeCountsByKey.getOrDefault(key, 0) == 1);
+        if (failure == null || keys.stream().anyMatch(resumeCountsByKey::containsKey)) {
             resumesByKey.values().stream()
                     .flatMap(resume -> resume.instances().stream())
                     .filter(instance -> !copy.getProcesses().isRunning(instance) && !hasExited(copy, instance))
                     .forEach(instance -> copy.getRegistry().keepConnections(instance.name()));
-            restartKeys.addAll(resumesByKey.keySet());
-            if (!resumesByKey.isEmpty()) {
-                copy.markUnhealthy();
-                throw new DisturbedRunException();
-            }
+            restartKeys.addAll(keys);
         }
+        keys.forEach(key -> resumeCountsByKey.put(key, 0));
+        copy.markUnhealthy();
+        throw new DisturbedRunException(failure == null ? null : new ResumeFailure(failure, isConfirmed));
     }
 
     /** Restarts the instances that have exited by themselves, as a supervisor would, unless they are in {@code restartedNames}, and adds them there. */
@@ -137,7 +154,7 @@ final class CrashRecovery {
         if (failure != null
                 && checks.usesTcpProxy()
                 && commandCount == check.copy().getRegistry().getOutsideCommandCount()) {
-            requireRestarts(check.copy());
+            requireRestarts(check.copy(), failure);
         }
         return failure;
     }
@@ -153,6 +170,7 @@ final class CrashRecovery {
     }
 
     private synchronized void recordResume(SystemCopy copy, RecoveryKey key, List<Instance> instances) {
+        resumeCountsByKey.computeIfPresent(key, (unused, count) -> count + 1);
         resumesByCopy
                 .computeIfAbsent(copy, unused -> new HashMap<>())
                 .put(key, new Resume(instances, System.nanoTime()));

@@ -1,11 +1,14 @@
 package org.ldfi.targets.http;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -15,6 +18,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.targets.http.Discovery.ExperimentKey;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunClassifier.Sample;
+import org.ldfi.targets.http.RunClassifier.VoidCause;
 
 /**
  * Every failure that a run has shown. It reaches the campaign's other processes and outlives the restarts of the search, so that a failure ends as a finding, as flaky, or
@@ -40,9 +44,18 @@ final class FailureLog {
         /** Whether a run that was to count has failed since the last answer. */
         boolean needsRefutation;
 
+        /** Whether all that awaits a refutation is one failure after a crashed process had resumed. */
+        boolean hasOnlyResumeFailure;
+
         int unexplainedCount;
         /** Those of the unexplained failures that this process has seen since its last answer without faults. */
         int unconfirmedCount;
+
+        /** The ids of the logged failures since the latest that counted, including that one. */
+        final List<UUID> latestRunIds = new ArrayList<>();
+
+        /** The ids of the earlier ones, whose explanation does not cover the latest. */
+        final Set<UUID> supersededRunIds = new HashSet<>();
 
         int passCountSinceFailure;
         /** Whether the current search has got a failing or flaky answer, and so reports it. */
@@ -57,28 +70,59 @@ final class FailureLog {
         Failure failure = sample.run().failure();
         Entry entry = entriesByExperiment.get(experiment);
         if (failure != null) {
-            Discovery.FailedRun run = new Discovery.FailedRun(
-                    UUID.randomUUID(),
-                    ExperimentKey.of(experiment),
-                    failure.reason(),
-                    failure.isFinal(),
-                    sample.voidCause() == null ? null : sample.voidCause().description);
-            // Further failures of the same kind change no decision of another process.
-            if (entry == null || (sample.isCounted() ? entry.unexplainedCount == 0 : !entry.needsRefutation)) {
-                discoveries.publishDiscovery(run);
-            }
-            addFailedRun(run);
-            Objects.requireNonNull(entriesByExperiment.get(experiment)).unconfirmedCount += sample.isCounted() ? 1 : 0;
+            addRunFailure(experiment, failure, sample.voidCause());
         } else if (entry != null && sample.isCounted()) {
             entry.passCountSinceFailure++;
         }
     }
 
-    /** Records the failure of a run that was to count, in this process or another. */
+    /** A confirmed {@code resume} explains the failure before it, if that was the only one of {@code experiment}. */
+    synchronized void addResumeFailure(Experiment experiment, CrashRecovery.ResumeFailure resume) {
+        Entry entry = entriesByExperiment.get(experiment);
+        if (resume.isConfirmed() && entry != null && entry.hasOnlyResumeFailure) {
+            explainFailures(experiment, VoidCause.RESUMED_PROCESS.description, false);
+        } else {
+            boolean isOnlyFailure = entry == null || (!entry.needsRefutation && entry.unexplainedCount == 0);
+            addRunFailure(experiment, resume.failure(), VoidCause.RESUMED_PROCESS);
+            Objects.requireNonNull(entriesByExperiment.get(experiment)).hasOnlyResumeFailure = isOnlyFailure;
+        }
+    }
+
+    /** Records the {@code failure} of a run that was to count. It does count unless it has a {@code voidCause}. */
+    private void addRunFailure(Experiment experiment, Failure failure, @Nullable VoidCause voidCause) {
+        Entry entry = entriesByExperiment.get(experiment);
+        Discovery.FailedRun run = new Discovery.FailedRun(
+                UUID.randomUUID(),
+                ExperimentKey.of(experiment),
+                failure.reason(),
+                failure.isFinal(),
+                voidCause == null ? null : voidCause.description);
+        // Further failures of the same kind change no decision of another process.
+        if (entry == null || (voidCause == null ? entry.unexplainedCount == 0 : !entry.needsRefutation)) {
+            discoveries.publishDiscovery(run);
+            addFailedRun(run);
+        } else {
+            requireRefutation(run);
+        }
+        Objects.requireNonNull(entriesByExperiment.get(experiment)).unconfirmedCount += voidCause == null ? 1 : 0;
+    }
+
+    /** Records a failure that this process or another has logged. */
     synchronized void addFailedRun(Discovery.FailedRun run) {
+        Entry entry = requireRefutation(run);
+        if (run.explanation() == null) {
+            entry.supersededRunIds.addAll(entry.latestRunIds);
+            entry.latestRunIds.clear();
+        }
+        entry.latestRunIds.add(run.id());
+    }
+
+    private Entry requireRefutation(Discovery.FailedRun run) {
         unfinishedChecks.remove(run.experiment().toExperiment());
-        updateEntry(run.experiment().toExperiment(), run.reason(), run.isFinal(), run.explanation()).needsRefutation =
-                true;
+        Entry entry = updateEntry(run.experiment().toExperiment(), run.reason(), run.isFinal(), run.explanation());
+        entry.needsRefutation = true;
+        entry.hasOnlyResumeFailure = false;
+        return entry;
     }
 
     synchronized void addUnfinishedCheck(Discovery.FailedCheck check) {
@@ -176,15 +220,22 @@ final class FailureLog {
     }
 
     private void explainFailures(Experiment experiment, String explanation, boolean needsRefutation) {
+        List<UUID> runIds = Objects.requireNonNull(entriesByExperiment.get(experiment)).latestRunIds;
+        // With the id of the latest logged failure, each process that reads the log derives an equal explanation.
         Discovery.ExplainedFailures explained = new Discovery.ExplainedFailures(
-                UUID.randomUUID(), ExperimentKey.of(experiment), explanation, needsRefutation);
-        discoveries.publishDiscovery(explained);
+                runIds.isEmpty() ? UUID.randomUUID() : runIds.get(runIds.size() - 1),
+                ExperimentKey.of(experiment),
+                explanation,
+                needsRefutation);
+        if (!runIds.isEmpty()) {
+            discoveries.publishDiscovery(explained);
+        }
         addExplanation(explained);
     }
 
     synchronized void addExplanation(Discovery.ExplainedFailures explained) {
         Entry entry = entriesByExperiment.get(explained.experiment().toExperiment());
-        if (entry != null) {
+        if (entry != null && !entry.supersededRunIds.contains(explained.id())) {
             entry.needsRefutation = explained.needsRefutation();
             entry.unexplainedCount = 0;
             entry.unconfirmedCount = 0;

@@ -102,6 +102,17 @@ final class PhaseRunner {
 
     /** Adds rounds, each with one run of every phase, until the tally has a decision. */
     Decision runUntilDecided() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        try {
+            return addRounds();
+        } catch (DisturbedRunException e) {
+            if (e.resumeFailure != null) {
+                bed.failures.addResumeFailure(trial.experiment(), e.resumeFailure);
+            }
+            throw e;
+        }
+    }
+
+    private Decision addRounds() throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Decision decision = tally.getDecision();
         boolean needsConsecutiveRuns = !baseline.isUniform(false) && bed.file.repeatCount() > 1;
         for (; decision == null; decision = tally.getDecision()) {
@@ -213,7 +224,7 @@ final class PhaseRunner {
         Failure failure = bed.executor.checks.repeatCheck(trial, check);
         trial.checkCurrent();
         if (failure != null) {
-            bed.executor.crashRecovery.requireRestarts(lease.copy());
+            bed.executor.crashRecovery.requireRestarts(lease.copy(), failure);
         }
         return failure;
     }
@@ -285,6 +296,15 @@ final class PhaseRunner {
         if (run.failure() != null) {
             explainFailure(phase, run, earlierRequestCount);
             previousRun = run;
+            return false;
+        }
+        // The failure that these runs must refute may be one that only a repeated check shows.
+        Failure checkFailure = passedCheck != null && bed.failures.needsRefutation(trial.experiment())
+                ? repeatCheck(passedCheck.check())
+                : null;
+        if (checkFailure != null) {
+            previousRun = run.withFailure(checkFailure);
+            addRun(phase, previousRun, false);
             return false;
         }
         if (driver.getDegradedRequestNumber() > earlierRequestCount) {

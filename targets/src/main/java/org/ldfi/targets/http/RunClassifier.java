@@ -35,6 +35,7 @@ final class RunClassifier {
         STALL("ldfi's own client or proxy stalled"),
         TIMEOUT("a call without a fault timed out"),
         USED_PROCESS("its processes had served other runs with faults"),
+        RESUMED_PROCESS("a crashed process had resumed, where a real one restarts"),
         UNFIRED_FAULT("a fault of the set did not fire");
 
         final String description;

@@ -65,6 +65,17 @@ final class RunExecutor {
     /** The run cannot be judged as it is, and must start again with an exclusive lease. */
     static final class DisturbedRunException extends Exception {
         private static final long serialVersionUID = 1L;
+
+        /** Set if a failure has ended the run. */
+        final transient CrashRecovery.@Nullable ResumeFailure resumeFailure;
+
+        DisturbedRunException() {
+            this(null);
+        }
+
+        DisturbedRunException(CrashRecovery.@Nullable ResumeFailure resumeFailure) {
+            this.resumeFailure = resumeFailure;
+        }
     }
 
     /** What a run is for. */
@@ -209,7 +220,7 @@ final class RunExecutor {
                     : checks.awaitRepair(trial, runCheck, checkFailure);
         }
         if (failure == null ? !resendingInstances.isEmpty() : faults.size() == 0) {
-            crashRecovery.requireRestarts(copy);
+            crashRecovery.requireRestarts(copy, failure);
             resendingInstances.stream().map(CrashRecovery::describeGap).forEach(trial.bed().names.traffic::addGap);
         }
         copy.setLatestCheck(runCheck, Objects.equals(failure, transcript.failure()));
@@ -365,7 +376,14 @@ final class RunExecutor {
                 durationNanos,
                 hasClientStall
                         || clock.getPausedNanos() > pausedNanos
+                        || (failure != null && followsPause(copy, clock))
                         || copy.getProxies().hasDelayedEvent(run));
+    }
+
+    /** Health checks fail while the proxies are paused. They take up to a window to recover, and a window for late work may precede the request. */
+    private boolean followsPause(SystemCopy copy, ActiveClock clock) {
+        return clock.hasPausedWithin(Collections.min(
+                List.of(copy.getAge(), file.timing().lateWindow().multipliedBy(2))));
     }
 
     /**
@@ -416,18 +434,23 @@ final class RunExecutor {
         if (processFailure == null && unreachableInstance != null) {
             processFailure = unreachableInstance + " refused the proxy's connection";
         }
-        if (processFailure != null) {
+        Failure exit = processFailure == null
+                ? null
+                : new Failure(
+                        Results.PROCESS_EXITED,
+                        processFailure.lines().findFirst().orElseThrow(),
+                        "correct that service");
+        if (exit != null) {
             copy.markUnhealthy();
-            crashRecovery.requireRestarts(copy);
+            crashRecovery.requireRestarts(copy, exit);
         }
         if (!lease.isExclusive()
                 && (processFailure != null
                         || !untraced.removeBackgroundCalls(untracedCalls).isEmpty())) {
             throw new DisturbedRunException();
         }
-        if (processFailure != null) {
-            return new Failure(
-                    Results.PROCESS_EXITED, processFailure.lines().findFirst().orElseThrow(), "correct that service");
+        if (exit != null) {
+            return exit;
         }
         List<String> causedCalls = untraced.findCausedCalls(copy, untracedCalls);
         return causedCalls.isEmpty()

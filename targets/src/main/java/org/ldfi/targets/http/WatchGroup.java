@@ -226,7 +226,8 @@ final class WatchGroup {
         // An exit or a rejected late call during the checks would explain their failure.
         pollIdleCopy();
         if (!failuresByIndex.isEmpty()) {
-            bed.executor.crashRecovery.requireRestarts(lease.copy());
+            bed.executor.crashRecovery.requireRestarts(
+                    lease.copy(), failuresByIndex.values().iterator().next());
         }
         for (Member member : List.copyOf(members)) {
             Failure failure = failuresByIndex.get(member.index());

@@ -2,6 +2,7 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
@@ -14,7 +15,7 @@ final class WatchRepeater {
     /** Returns the result of each of {@code watches}; {@code isWholeSystem} is as in {@link WatchGroup#performWatches}. */
     static List<WatchResult> performWatches(TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        List<WatchResult> firstResults = new WatchGroup(bed, lease, watches).performWatches(isWholeSystem);
+        List<WatchResult> firstResults = performGroup(bed, lease, watches, isWholeSystem);
         if (firstResults.stream().noneMatch(WatchRepeater::isSuspectedOfFailure)) {
             return firstResults;
         }
@@ -22,7 +23,7 @@ final class WatchRepeater {
         for (int count = 0;
                 count < RepeatPolicy.MAJORITY_RUN_COUNT && results.stream().noneMatch(WatchRepeater::hasFailure);
                 count++) {
-            results = new WatchGroup(bed, lease, watches).performWatches(true);
+            results = performGroup(bed, lease, watches, true);
         }
         for (int index = 0; index < watches.size(); index++) {
             if (firstResults.get(index) instanceof WatchResult.Suspected suspected
@@ -33,6 +34,25 @@ final class WatchRepeater {
             }
         }
         return results;
+    }
+
+    /** Makes all {@code watches} suspects of a failure that a resumed process may have caused, unless that cause is confirmed. */
+    private static List<WatchResult> performGroup(TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        try {
+            return new WatchGroup(bed, lease, watches).performWatches(isWholeSystem);
+        } catch (DisturbedRunException e) {
+            CrashRecovery.ResumeFailure resume = e.resumeFailure;
+            if (resume != null) {
+                watches.forEach(
+                        watch -> bed.failures.addResumeFailure(watch.trial().experiment(), resume));
+            }
+            if (resume == null || resume.isConfirmed()) {
+                throw e;
+            }
+            return Collections.nCopies(
+                    watches.size(), new WatchResult.Suspected(watches.size(), resume.failure(), false));
+        }
     }
 
     private static boolean hasFailure(WatchResult result) {

@@ -1,0 +1,42 @@
+package org.ldfi.targets.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.ldfi.targets.http.Discovery.ExperimentKey;
+import org.ldfi.targets.http.Discovery.FailedRun;
+
+class FailureLogTest {
+    private final FakeCampaignLog log = new FakeCampaignLog();
+
+    /** A new worker reads a failure, the late work that explains it, and a further failure. */
+    @Test
+    void anExplanationThatANewWorkerRepeatsErasesNoLaterFailure() {
+        ExperimentKey key = new ExperimentKey(1, Map.of(), List.of("crash:store.0"));
+        FailedRun prematureRun = new FailedRun(UUID.randomUUID(), key, "no charge", false, null);
+        FailedRun laterRun = new FailedRun(UUID.randomUUID(), key, "two charges", false, null);
+        DiscoveryChannel oldChannel = createChannel();
+        FailureLog oldFailures = new FailureLog(oldChannel);
+        for (FailureLog failures : List.of(oldFailures, new FailureLog(createChannel()))) {
+            failures.addFailedRun(prematureRun);
+            failures.explainByLateWork(key.toExperiment());
+            failures.addFailedRun(laterRun);
+        }
+
+        oldChannel.pollDiscoveries().stream()
+                .map(Discovery.ExplainedFailures.class::cast)
+                .forEach(oldFailures::addExplanation);
+
+        assertThat(oldFailures.countUnexplainedFailures(key.toExperiment())).isEqualTo(1);
+    }
+
+    private DiscoveryChannel createChannel() {
+        DiscoveryChannel channel = new DiscoveryChannel();
+        channel.buildId = "";
+        channel.joinCampaign(log);
+        return channel;
+    }
+}
