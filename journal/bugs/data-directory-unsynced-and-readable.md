@@ -6,5 +6,6 @@
 - **Fix:** `SyncedFiles.createDirectories` syncs each parent. Backups have mode 600. New data directories have 700, and each start sets it
   on `log/`, `archive/` and `superseded-TIME/`.
 - **Test:** `RestoreGuardsIT.onlyItsOwnerCanReadABackupOrADataDirectory`. The sync has no test: on ext4, power losses did no harm without
-  it.
+  it. `strace` on a restore into three new directories shows a sync of each parent. `ExperimentJournal`, which had the same mistake, is
+  [gone](full-disk-gives-false-pass.md).
 - **Cost:** Another user who copies backups needs `chmod`.
