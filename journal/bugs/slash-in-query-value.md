@@ -11,3 +11,6 @@ become separators, so it covers no flag and no digest of a body. Another charact
 and with them stored findings.
 
 **Test.** `CallNamesIT.aQueryValueWithAVaryingNumberOfSlashesIsMasked`.
+
+**A regression.** The first fix applied every mask in that way, so one learned from `?name=ID` merged the constants `config/prices` and `config/taxes`. Another
+independent model tester found it. Only masks learned from values with slashes now do. `CallNamesIT.aMaskOfValuesWithoutSlashesSparesConstantsWithThem` shows it.

@@ -239,6 +239,19 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
+    void aMaskOfValuesWithoutSlashesSparesConstantsWithThem() throws Exception {
+        AtomicInteger callCount = new AtomicInteger();
+        services.addService("entry", "", call -> {
+            services.forwardCall(call, "a/x?name=" + callCount.incrementAndGet());
+            return services.forwardCall(call, "a/x?name=config/prices");
+        });
+        services.addService("a", "", call -> 200);
+
+        assertThat(listErrorFaults(runExperiment(createFactory())))
+                .containsExactlyInAnyOrder("error:a.post.x.name=_@1", "error:a.post.x.name=config.prices@1");
+    }
+
+    @Test
     @ExpectedFailure
     void theNameOfACallDoesNotConfirmAGuessOfItsCredential() throws Exception {
         services.addService("entry", "", call -> services.forwardCall(call, "a/x?cvv=123"));

@@ -2,11 +2,13 @@ package org.ldfi.targets.http;
 
 import static org.ldfi.targets.http.NameTemplates.findTemplate;
 import static org.ldfi.targets.http.NameTemplates.getKey;
+import static org.ldfi.targets.http.NameTemplates.joinQueryValues;
 import static org.ldfi.targets.http.NameTemplates.matchesTemplate;
 import static org.ldfi.targets.http.NameTemplates.mergeNames;
 import static org.ldfi.targets.http.NameTemplates.splitName;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -68,6 +70,8 @@ final class CallNames {
 
     /** The segments of a name, of which the varying ones end with {@link VaryingText#MASK}. */
     private final List<List<String>> templates = new CopyOnWriteArrayList<>();
+    /** Those of {@link #templates} that were learned from query values with slashes. */
+    private final List<List<String>> slashTemplates = new CopyOnWriteArrayList<>();
 
     private final Set<String> namesByBody = ConcurrentHashMap.newKeySet();
     private final Set<String> namesByInstance = ConcurrentHashMap.newKeySet();
@@ -281,6 +285,15 @@ final class CallNames {
     }
 
     String applyMasks(String name) {
+        return applyTemplates(name, templates);
+    }
+
+    /** Masks {@code name}, whose query values still hold their slashes. */
+    String applySlashMasks(String name) {
+        return applyTemplates(name, slashTemplates);
+    }
+
+    private static String applyTemplates(String name, Collection<List<String>> templates) {
         if (templates.isEmpty()) {
             return name;
         }
@@ -426,7 +439,7 @@ final class CallNames {
                     .min(Comparator.comparingLong(other -> countDifferences(call.callName(), other.callName())))
                     .ifPresent(other -> {
                         unmatched.remove(other);
-                        addTemplate(findTemplate(call.callName(), other.callName()));
+                        addTemplate(call.callName(), other.callName());
                     });
         }
         // Quick calls can race without overlapping. They then arrive in another order.
@@ -455,11 +468,19 @@ final class CallNames {
         }
     }
 
-    private void addTemplate(@Nullable List<String> template) {
-        if (template != null && !templates.contains(template)) {
+    private void addTemplate(String callName, String otherName) {
+        List<String> template = findTemplate(callName, otherName);
+        boolean hasSlashes = mergeNames(callName, otherName) == null;
+        if (template != null && !(hasSlashes ? slashTemplates : templates).contains(template)) {
             templates.add(template);
+            if (hasSlashes) {
+                slashTemplates.add(template);
+            }
             maskedName = publishedNames.stream()
-                    .filter(name -> !applyMasks(name).equals(name))
+                    .filter(name -> !applyMasks(name).equals(name)
+                            || (hasSlashes
+                                    && matchesTemplate(splitName(joinQueryValues(name)), template)
+                                    && !name.equals(String.join(".", template).replace('/', '.'))))
                     .findFirst()
                     .orElse(maskedName);
             recordChange(null);

@@ -24,7 +24,7 @@ final class NameTemplates {
      * Takes each segment without a key for a part of the query value before it, after a slash. A template from such names masks only
      * real slashes, since {@link ServiceNaming} applies it before they become separators.
      */
-    private static String joinQueryValues(String name) {
+    static String joinQueryValues(String name) {
         List<String> segments = new ArrayList<>();
         for (String segment : splitName(name)) {
             int lastIndex = segments.size() - 1;

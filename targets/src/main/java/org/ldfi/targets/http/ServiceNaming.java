@@ -179,7 +179,7 @@ final class ServiceNaming implements CallNaming {
                                 .split("/", -1))
                         .map(ServiceNaming::maskUnsafeCharacters)
                         .collect(Collectors.joining("/"));
-        String maskedName = names.applyMasks(name);
+        String maskedName = names.applySlashMasks(name);
         return maskedName.equals(name) ? call : maskedName;
     }
 
