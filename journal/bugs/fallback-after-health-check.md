@@ -7,3 +7,5 @@
   Delaying only the supersets of sets with new calls would miss a defect behind equal calls, as in a balancer with one healthy replica. Only `stateless` systems get that saving.
 - **Test.** `LaterRequestsIT.aCallThatOnlyFollowsFailedHealthChecksGetsItsFault`, and the tests of `health_fallback` in `RetainedEvidenceIT`.
 - **Cost.** Two windows for each such set and position. The tutorial's last campaign, with a window of 1 s, took 151 s in place of 146 s, in one run each on three busy cores.
+- **Open.** A delayed request gets no repeats, so a defect there that shows in only some requests can pass (`aFailureInEveryFifthRequestAfterFailedHealthChecksIsNoPass`, an expected failure).
+  A run ends its faults before its check, so each of 29 repeats would need its own window. That was not built.

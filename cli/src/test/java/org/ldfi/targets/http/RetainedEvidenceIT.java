@@ -12,6 +12,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
@@ -85,6 +86,14 @@ class RetainedEvidenceIT extends CampaignTestBase {
         assertThat(judgeFallback("--twice", "", "crash:store.0", "error:backup.get.item@1")
                         .reason())
                 .contains("did not fire");
+    }
+
+    @Test
+    @ExpectedFailure
+    void aFailureInEveryFifthRequestAfterFailedHealthChecksIsNoPass() throws Exception {
+        assertThat(judgeFallback("--rare", "stateless: true\nrepeats: 2", "crash:store.0")
+                        .outcome())
+                .isNotEqualTo(Outcome.PASS);
     }
 
     private Judgement judgeFallback(String option, String settings, String... faults)

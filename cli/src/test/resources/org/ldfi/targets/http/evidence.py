@@ -93,6 +93,8 @@ def serve_health_fallback(request: Request) -> int:
         if "--twice" in sys.argv and log.tell() >= 2:
             return 200
         log.write("\n")
+        if "--rare" in sys.argv and log.tell() % 5 == 0:
+            return 500
     with suppress(OSError):
         if call(os.environ["BACKUP_URL"] + "/item", request.context) == 200:
             return 200

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
@@ -171,6 +172,23 @@ class ReportAcceptanceTest {
                         .map(host -> cluster.getWorker(host).machine)
                         .distinct())
                 .hasSize(2);
+    }
+
+    /** The pause is too short to make the worker silent, and stands for the time in which its services stop. */
+    @Test
+    @ExpectedFailure
+    void aMachineKeepsTheTurnUntilItHasStoppedTheServicesOfACancelledCampaign() {
+        long id = submitCampaignWithSharedState(definePassingCampaign());
+        cluster.submit(definePassingCampaign().setSubmissionKey("second"));
+        List<SimulatedTarget.Run> runs = cluster.getTarget("example").runs;
+        cluster.getWorker(runs.get(runs.size() - 1).host()).getProcess().pause(1_000);
+        runs.clear();
+
+        cluster.call(coordinator -> coordinator.cancelCampaign(
+                CancelRequest.newBuilder().setCampaignId(id).build()));
+        cluster.simulator.runFor(800);
+
+        assertThat(runs).isEmpty();
     }
 
     private long submitCampaignWithSharedState(CampaignDefinition.Builder definition) {
