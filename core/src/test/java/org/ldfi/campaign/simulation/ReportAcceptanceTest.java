@@ -178,8 +178,9 @@ class ReportAcceptanceTest {
     @Test
     @ExpectedFailure
     void aMachineKeepsTheTurnUntilItHasStoppedTheServicesOfACancelledCampaign() {
-        long id = submitCampaignWithSharedState(definePassingCampaign());
-        cluster.submit(definePassingCampaign().setSubmissionKey("second"));
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        long id = submitCampaignWithSharedState(definition);
+        cluster.submit(definition.setSubmissionKey("second"));
         List<SimulatedTarget.Run> runs = cluster.getTarget("example").runs;
         cluster.getWorker(runs.get(runs.size() - 1).host()).getProcess().pause(1_000);
         runs.clear();
