@@ -8,5 +8,7 @@
 - **Test:** `CrashedCallerTest.lookupOfANewConnectionDelaysNoOtherConnection`, `CallerProcessesTest`.
 - **What failed:** Looking up only before the run left each new connection on the event loop. Skipping the read if the crashed process holds no new socket would miss a
   connection that it has already closed. The first asynchronous version also searched for callers that had timed out meanwhile, and built a backlog of 215 lookups.
+  The second deadlocked, as an independent model tester found: a callback on the lookup thread read the cache again, which the next run had cleared. It now uses the lookup's own result
+  (`CrashedCallerTest.lookupCompletesIfTheNextRunHasClearedItsResultAndQueuedAnother`).
 - **Cost and limits:** At a mid-run crash, commands to a database wait until its sessions that opened during the run are looked up; otherwise a failover would race with the
   release of the crashed instance's locks. A connection that is reset during its lookup still blocks the event loop for the rest of it.

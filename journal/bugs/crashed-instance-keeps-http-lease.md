@@ -3,7 +3,8 @@
 - **Found by:** an independent model tester.
 - **Symptom:** Its lease never expired, so the failover never ran. A correct system got a finding, and a defective standby passed under `may_fail`.
 - **Cause:** Of a crashed instance's calls without trace context, only standing ones were rejected.
-- **Fix:** All are rejected, and the instance counts as disconnected, so that it may exit or is restarted if its memory matters.
-- **Test:** `CrashedCallerTest.crashedInstanceSendsNoHeartbeatUntilItsIsolationEnds`.
+- **Fix:** During the run, all but ignored calls and health checks are rejected, and the instance counts as disconnected, so that it may exit or is restarted if its memory matters.
+- **Test:** `CrashedCallerTest.crashedInstanceSendsNoHeartbeatUntilTheCheckBegins`.
+- **What failed:** Rejecting them during the check too broke checks that read through the crashed instance.
 - **Cost and limits:** One lookup for each connection with such a call during a crash. If the process is unknown, as in a container, the call is forwarded: a gap
   there would deny a verdict to every such system with a poll.

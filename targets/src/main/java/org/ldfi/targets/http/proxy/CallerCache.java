@@ -31,11 +31,13 @@ final class CallerCache {
         this.lookup = lookup;
     }
 
-    /** Returns a future that completes when {@link #lookUpCaller} has a result for each of {@code instances}. */
-    CompletableFuture<Void> lookUpCallers(Collection<String> instances, Channel caller) {
-        return CompletableFuture.allOf(instances.stream()
-                .map(instance -> lookUpCaller(instance, caller))
-                .toArray(CompletableFuture<?>[]::new));
+    /** Returns whether one of {@code instances} is known to have opened {@code caller}. A callback of the result must await no lookup. */
+    CompletableFuture<Boolean> lookUpCallers(Collection<String> instances, Channel caller) {
+        return instances.stream()
+                .map(instance -> lookUpCaller(instance, caller).thenApply(isCaller -> isCaller.orElse(false)))
+                .reduce(
+                        CompletableFuture.completedFuture(false),
+                        (left, right) -> left.thenCombine(right, Boolean::logicalOr));
     }
 
     /**

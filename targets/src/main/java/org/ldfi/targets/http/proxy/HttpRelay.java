@@ -80,7 +80,8 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
 
     private LookupBarrier createBarrier() {
         return new LookupBarrier(message -> message instanceof HttpRequest request
-                ? instance.lookUpCallers(instance.registry.listCrashedCandidates(request), caller)
+                ? instance.lookUpCallers(
+                        instance.registry.listCrashedCandidates(instance.route.naming(), request), caller)
                 : CompletableFuture.allOf());
     }
 

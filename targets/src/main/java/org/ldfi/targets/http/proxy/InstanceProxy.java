@@ -121,14 +121,11 @@ final class InstanceProxy {
     /** Looks up whether one of {@code candidates} has opened {@code caller}. A long wait of another caller counts as a stall. */
     CompletableFuture<Void> lookUpCallers(Set<String> candidates, Channel caller) {
         long startNanos = System.nanoTime();
-        CompletableFuture<Void> lookups = registry.getCallerCache().lookUpCallers(candidates, caller);
-        return lookups.isDone()
-                ? lookups
-                : lookups.thenRun(() -> {
-                    if (!registry.isAnyCaller(candidates, caller, unknownInstance -> {})) {
-                        stallMonitor.recordDelay(startNanos);
-                    }
-                });
+        return registry.getCallerCache().lookUpCallers(candidates, caller).thenAccept(isCrashedCaller -> {
+            if (!isCrashedCaller) {
+                stallMonitor.recordDelay(startNanos);
+            }
+        });
     }
 
     /** Ends the sessions and subscriptions that crashed instances have with this one. Runs on the event loop. */

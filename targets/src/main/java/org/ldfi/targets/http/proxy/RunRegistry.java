@@ -249,12 +249,12 @@ public final class RunRegistry {
     }
 
     synchronized void recordStandingCall(String callName) {
-        standingCountsByCall.merge(TrafficProfile.maskCursors(callName), 1L, Long::sum);
+        standingCountsByCall.merge(callName, 1L, Long::sum);
     }
 
     /** Returns how often the standing call {@code callName} has been opened. */
     synchronized long getStandingCallCount(String callName) {
-        return standingCountsByCall.getOrDefault(TrafficProfile.maskCursors(callName), 0L);
+        return standingCountsByCall.getOrDefault(callName, 0L);
     }
 
     /** Returns the late calls since the last poll. */
@@ -363,8 +363,9 @@ public final class RunRegistry {
     }
 
     /** Returns the crashed instances that {@link #decideRequest} may look up, since the trace context of {@code request} does not exclude them. */
-    synchronized Set<String> listCrashedCandidates(HttpRequest request) {
-        Set<String> candidates = new HashSet<>(isolation.listCrashedInstances());
+    synchronized Set<String> listCrashedCandidates(CallNaming naming, HttpRequest request) {
+        Set<String> candidates = new HashSet<>(
+                listBlockedCallers(naming, request, naming.getTraffic().hasStandingCalls()));
         for (TraceContext context : TraceContext.parseAll(request.headers())) {
             Run run = runsByKey.get(context.getKey());
             if (run != null) {
@@ -381,6 +382,13 @@ public final class RunRegistry {
             }
         }
         return candidates;
+    }
+
+    /** Returns the instances that must not send the untraced {@code request}. After the run, they may serve its check. */
+    private Set<String> listBlockedCallers(CallNaming naming, HttpRequest request, boolean isStanding) {
+        boolean isBlocked =
+                exclusiveRun != null && !naming.isIgnored(request.method().name(), request.uri());
+        return isStanding || isBlocked ? isolation.listCrashedInstances() : Set.of();
     }
 
     /**
@@ -451,7 +459,7 @@ public final class RunRegistry {
                 return Decision.REJECT;
             }
         }
-        for (String instance : isolation.listCrashedInstances()) {
+        for (String instance : listBlockedCallers(route.naming(), request, isStanding)) {
             if (isAnyCaller(List.of(instance), caller, unknownInstance -> {})) {
                 isolation.addDisconnectedCaller(instance, caller);
                 return Decision.REJECT;

@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,7 +22,6 @@ public final class TrafficProfile {
     private static final Duration DEFAULT_PING_PERIOD = Duration.ofSeconds(5);
 
     private static final int MAX_FINITE_CALL_COUNT = 100_000;
-    private static final Pattern CURSOR = Pattern.compile("(?<==)[^.]*[0-9][^.]*");
 
     private final Set<MessageContent> repeatedContents = ConcurrentHashMap.newKeySet();
     /** The texts that an idle system repeats with varying details. */
@@ -59,12 +57,7 @@ public final class TrafficProfile {
 
     /** Returns whether {@code callName} is a <em>standing</em> call: a subscription, a shared stream or a long poll. */
     boolean isStanding(String callName) {
-        return isStandingByCall.getOrDefault(maskCursors(callName), false);
-    }
-
-    /** Returns {@code callName} without the values that change when a standing call is opened again, as in {@code since=17}. */
-    static String maskCursors(String callName) {
-        return CURSOR.matcher(callName).replaceAll("_");
+        return isStandingByCall.getOrDefault(callName, false);
     }
 
     public boolean hasStandingCalls() {
@@ -82,14 +75,14 @@ public final class TrafficProfile {
     }
 
     void markStanding(String callName) {
-        if (isStandingByCall.putIfAbsent(maskCursors(callName), true) == null) {
+        if (isStandingByCall.putIfAbsent(callName, true) == null) {
             changeListener.accept(callName);
         }
     }
 
     /** Records that {@code callName} was only slow. That is final. */
     void refuteStanding(String callName) {
-        if (isStandingByCall.replace(maskCursors(callName), true, false)) {
+        if (isStandingByCall.replace(callName, true, false)) {
             changeListener.accept(callName);
         }
     }

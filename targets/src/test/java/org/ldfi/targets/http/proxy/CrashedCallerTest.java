@@ -8,10 +8,13 @@ import static org.ldfi.targets.http.proxy.Sockets.passText;
 import static org.ldfi.targets.http.proxy.Sockets.readHead;
 import static org.ldfi.targets.http.proxy.Sockets.writeText;
 
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -132,6 +135,27 @@ class CrashedCallerTest {
     }
 
     @Test
+    void lookupCompletesIfTheNextRunHasClearedItsResultAndQueuedAnother() throws Exception {
+        ProxyFixture.Instance database = fixture.startInstance("db.0", Protocol.TCP);
+        passText(database.connectCaller(), database.acceptCaller(), CommandNamesTest.formatResp("GET", "k"));
+        InstanceProxy proxy = fixture.registry.getInstances().get(0);
+        Channel caller = proxy.listUntracedCallers().get(0);
+        CompletableFuture<Boolean> lookupResult = new CompletableFuture<>();
+        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> lookupResult.join());
+        List<CompletableFuture<?>> lookups = proxy.eventLoop
+                .submit(() -> {
+                    CompletableFuture<?> first = proxy.lookUpCallers(Set.of("orders.0"), caller);
+                    fixture.registry.getCallerCache().clearResults();
+                    return List.<CompletableFuture<?>>of(first, proxy.lookUpCallers(Set.of("orders.0"), caller));
+                })
+                .get();
+
+        lookupResult.complete(false);
+
+        assertThat(lookups).allSatisfy(lookup -> assertThat(lookup).succeedsWithin(Duration.ofSeconds(20)));
+    }
+
+    @Test
     void callerThatClosesWhileItsLookupIsQueuedIsNotLookedUp() throws Exception {
         fixture.startInstance("orders.0", Protocol.HTTP);
         ProxyFixture.Instance leases = fixture.startInstance("leases.0", Protocol.HTTP);
@@ -158,7 +182,7 @@ class CrashedCallerTest {
     }
 
     @Test
-    void crashedInstanceSendsNoHeartbeatUntilItsIsolationEnds() throws Exception {
+    void crashedInstanceSendsNoHeartbeatUntilTheCheckBegins() throws Exception {
         fixture.startInstance("orders.0", Protocol.HTTP);
         ProxyFixture.Instance leases = fixture.startInstance("leases.0", Protocol.HTTP);
         fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> proxyPort == leases.address.getPort());
@@ -169,7 +193,7 @@ class CrashedCallerTest {
 
         assertThat(leases.acceptCaller().getInputStream().read()).isNegative();
         assertThat(fixture.registry.getIsolation().listDisconnectedInstances()).containsExactly("orders.0");
-        fixture.registry.removeRun(fixture.run);
+        fixture.registry.removeRunWithoutTcpRecovery(fixture.run);
         writeText(leases.connectCaller(), heartbeat);
         assertThat(readHead(leases.acceptCaller())).startsWith("GET /renew");
     }

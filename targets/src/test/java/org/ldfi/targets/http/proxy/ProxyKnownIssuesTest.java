@@ -9,6 +9,7 @@ import static org.ldfi.targets.http.proxy.Sockets.writeText;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -122,6 +123,19 @@ class ProxyKnownIssuesTest {
         }
 
         assertThat(fixture.endRun().getCalls()).map(CallRecord::callName).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedFailure
+    void subscriptionThatReopensWithAnotherCursorNeedsNoTraceContext() throws Exception {
+        openConnection(Protocol.HTTP);
+        fixture.traffic.markStanding("store.events?since=0");
+        fixture.beginRun();
+
+        writeText(caller, formatRequest("/events?since=17", Map.of()));
+        Sockets.readHead(handler);
+
+        assertThat(fixture.run.getRecord().getUntracedCalls()).isEmpty();
     }
 
     private void openConnection(Protocol protocol) throws IOException {

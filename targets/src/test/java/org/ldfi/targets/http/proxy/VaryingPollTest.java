@@ -134,13 +134,10 @@ class VaryingPollTest {
     }
 
     @Test
-    void standingCallStaysOneWithAnotherCursor() {
-        fixture.traffic.markStanding("feed.get.events.mode=watch.since=0");
+    void readWithAnotherQueryValueThanALongPollIsNotStanding() {
+        fixture.traffic.markStanding("flags.get.flags.wait=20");
 
-        assertThat(fixture.traffic.isStanding("feed.get.events.mode=watch.since=17"))
-                .isTrue();
-        assertThat(fixture.traffic.isStanding("feed.get.events.mode=list.since=0"))
-                .isFalse();
+        assertThat(fixture.traffic.isStanding("flags.get.flags.wait=0")).isFalse();
     }
 
     @Test
