@@ -66,6 +66,10 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         if (checkFailure == null || failure.reason().endsWith(": " + checkFailure.reason())) {
             return decision;
         }
+        // Another run may see the violation first, and then no other late failure than an exit. Both need one id.
+        if (!failure.isExit() && !failure.reason().contains(Results.LATER_CHECK_SEPARATOR)) {
+            return Objects.requireNonNull(violation);
+        }
         Failure combined = failure.withLaterCheck(checkFailure);
         return new Decision(new Sample(sample.phase(), sample.run().withFailure(combined), sample.voidCause()), null);
     }
@@ -145,7 +149,9 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         trial.awaitTime(window);
         Failure failure = bed.executor.findUntracedFailure(lease, null, List.of());
         if (failure == null && !bed.executor.checks.mayHaveExpired(trial.experiment(), window)) {
-            failure = bed.executor.checks.runCheck(check);
+            Failure checkFailure = bed.executor.checks.runCheck(check);
+            Failure exit = bed.executor.findUntracedFailure(lease, null, List.of());
+            failure = exit == null ? checkFailure : exit;
         }
         trial.checkCurrent();
         if (failure != null) {

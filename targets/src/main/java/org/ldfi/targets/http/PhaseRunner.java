@@ -172,14 +172,14 @@ final class PhaseRunner {
             }
             run = other == null ? run : run.withLaterFailure(other.run());
             Failure checkFailure = run.failure() == null && check != null ? repeatCheck(check.check()) : null;
-            if (check != null && checkFailure != null) {
+            if (check != null && checkFailure != null && !checkFailure.isExit()) {
                 if (failsCheckWithoutFaults(phase, check)) {
                     continue;
                 }
                 bed.notices.add(
                         "after some runs, expect.command passed until later requests had been served; it must accept state that has correctly advanced since the response");
-                run = run.withFailure(checkFailure);
             }
+            run = checkFailure == null ? run : run.withFailure(checkFailure);
             previousRun = run;
             isWholeSystem = run.failure() != null && run.failure().isUntraced() && !driver.isIsolated();
             Sample sample = addRun(phase, run, !isWholeSystem);
@@ -223,10 +223,12 @@ final class PhaseRunner {
         }
         Failure failure = bed.executor.checks.repeatCheck(trial, check);
         trial.checkCurrent();
-        if (failure != null) {
-            bed.executor.crashRecovery.requireRestarts(lease.copy(), failure);
+        if (failure == null) {
+            return null;
         }
-        return failure;
+        bed.executor.crashRecovery.requireRestarts(lease.copy(), failure);
+        // An exit may be why the check has failed.
+        return Objects.requireNonNullElse(bed.executor.findUntracedFailure(lease, null, List.of()), failure);
     }
 
     /** Returns whether the check of a run without faults also fails after as many requests and as much time as {@code failedCheck} just has. */

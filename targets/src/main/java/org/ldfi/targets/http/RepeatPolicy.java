@@ -245,7 +245,21 @@ final class RepeatPolicy {
                 Comparator.comparingInt(Sample::phase)
                         .thenComparingLong(sample ->
                                 -countsByShape.getOrDefault(sample.run().getShape(false), 0L)));
-        Observation run = candidates.stream().map(Sample::run).reduce(chosen.run(), Observation::maskVaryingIds);
+        // A late failure that skips the check races with that check. It takes precedence, since the check then runs
+        // again.
+        Observation firstRun = candidates.stream()
+                .map(Sample::run)
+                .filter(other -> chosen.hasFailed()
+                        && !chosen.run().isFinalFailure()
+                        && !skipsCheck(chosen.run())
+                        && skipsCheck(other))
+                .findFirst()
+                .orElse(chosen.run());
+        Observation run = candidates.stream().map(Sample::run).reduce(firstRun, Observation::maskVaryingIds);
         return new Decision(new Sample(chosen.phase(), run, chosen.voidCause()), null);
+    }
+
+    private static boolean skipsCheck(Observation run) {
+        return run.failure() != null && run.failure().skipsCheck();
     }
 }

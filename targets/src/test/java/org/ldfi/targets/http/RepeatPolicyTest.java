@@ -144,6 +144,17 @@ class RepeatPolicyTest {
         return decision.flakiness() != null ? "flaky" : decision.isPass() ? "pass" : "failure";
     }
 
+    @Test
+    void anExitTakesPrecedenceOverACheckThatRacedWithIt() {
+        Observation check = createRun('F').withFailure(new Failure(Results.CHECK_FAILED, "connection refused", ""));
+        Observation exit = createRun('F').withFailure(new Failure(Results.PROCESS_EXITED, "exited", ""));
+
+        Sample chosen = RepeatPolicy.chooseSample(List.of(new Sample(0, check, null), new Sample(1, exit, null)))
+                .sample();
+
+        assertThat(chosen).isEqualTo(new Sample(0, exit, null));
+    }
+
     private static Observation createRun(char letter) {
         Failure failure = switch (letter) {
             case 'C' -> new Failure(OutcomeCheck.NO_RESPONSE, StepClient.CONNECTION_CLOSED, "");
