@@ -9,3 +9,5 @@ Found by an independent model tester.
 **Fix.** Without them, it takes the host of an absolute URL.
 
 **Test.** `ImportedAddressesTest.calleeThatOnlyAUrlNamesBecomesAService`.
+
+**A regression.** Another tester found that `/logo@2x.png` was taken for credentials and a host. The path is now cut off first.

@@ -15,11 +15,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.ldfi.importer.TraceSpan.Kind;
 import org.ldfi.model.InputException;
 
 /** Drafts a services file from traces. They show who calls whom, and not how a service is started. */
 final class TraceDrafter {
+    private static final Pattern URL_ORIGIN = Pattern.compile("\\w+://[^/?#]+");
     private static final Set<String> HTTP_METHODS = Set.of("GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS");
     private static final String[] STORE_KEYS = {"db.system.name", "db.system", "db.type", "messaging.system"};
 
@@ -142,8 +145,8 @@ final class TraceDrafter {
         String store = span.findTag(STORE_KEYS);
         String peerTag =
                 span.findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname");
-        String url = span.findTag("url.full", "http.url");
-        String peer = getPeerName(peerTag.isEmpty() && url.matches("(?s)\\w+://.*") ? url : peerTag);
+        Matcher origin = URL_ORIGIN.matcher(span.findTag("url.full", "http.url"));
+        String peer = getPeerName(peerTag.isEmpty() && origin.lookingAt() ? origin.group() : peerTag);
         if (peer.isEmpty() && EMBEDDED_DATABASES.contains(store)) {
             return;
         }

@@ -90,7 +90,7 @@ class ImportedAddressesTest {
         assertThat(importText("""
                 [{"traceId": "000000000000000a", "id": "000000000000000a", "kind": "SERVER", "localEndpoint": {"serviceName": "web"}},
                  {"traceId": "000000000000000a", "id": "000000000000000b", "parentId": "000000000000000a", "kind": "CLIENT",
-                  "localEndpoint": {"serviceName": "web"}, "tags": {"%s": "https://user:hunter2@payments:8443/charges?key=hunter2"}}]
+                  "localEndpoint": {"serviceName": "web"}, "tags": {"%s": "https://user:hunter2@payments:8443/logo@2x.png?key=hunter2"}}]
                 """.formatted(key))).contains("\n  payments:\n").doesNotContain("hunter2");
     }
 

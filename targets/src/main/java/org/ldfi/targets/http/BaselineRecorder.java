@@ -79,7 +79,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         Experiment experiment = trial.experiment();
         if (experiment.faults().size() == 0 && trial.knowledge().getBaselineSlot(experiment).baseline != null) {
             bed.withLease(
-                    bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.CONTROL,
+                    bed.file.isStateless() ? LeaseKind.SHARED_CONTROL : LeaseKind.CONTROL,
                     new BaselineRecorder(bed, trial, experiment)::repeatRequest);
         }
     }

@@ -57,6 +57,8 @@ final class CopyPool implements AutoCloseable {
         EXCLUSIVE,
         /** An exclusive lease that goes before all others. Failures are reported only after such a run. */
         CONTROL,
+        /** A shared lease that goes before all others. */
+        SHARED_CONTROL,
         /** An exclusive lease for which a further copy starts, if none is free. Its holder mostly waits. */
         WATCH
     }
@@ -223,8 +225,10 @@ final class CopyPool implements AutoCloseable {
     }
 
     /** Requests are served in order, so that shared leases do not starve an exclusive one; but see {@link #findSharedCopy}. */
-    private synchronized Lease reserveSlots(LeaseKind kind) throws TargetException, IOException, InterruptedException {
-        if (kind == LeaseKind.CONTROL) {
+    private synchronized Lease reserveSlots(LeaseKind requestedKind)
+            throws TargetException, IOException, InterruptedException {
+        LeaseKind kind = requestedKind == LeaseKind.SHARED_CONTROL ? LeaseKind.SHARED : requestedKind;
+        if (requestedKind == LeaseKind.CONTROL || requestedKind == LeaseKind.SHARED_CONTROL) {
             waitingThreads.addFirst(Thread.currentThread());
         } else {
             waitingThreads.addLast(Thread.currentThread());

@@ -170,7 +170,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         return bed.file.buildId() == null
                 ? null
                 : bed.withLease(
-                        bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.CONTROL,
+                        bed.file.isStateless() ? LeaseKind.SHARED_CONTROL : LeaseKind.CONTROL,
                         lease -> lease.copy().getProcesses().readBuildId());
     }
 
