@@ -9,7 +9,7 @@ fire.
 
 **Fix.** `CallIntervals` measures how long the baseline lacked each call before it came, which bounds the period of a timer. The phase after idle time waits at least that long.
 
-**Wrong guess.** The flaky HTTP example at two faults was put down to a stray retry. It had [another cause](finder-subset-is-flaky.md).
+**Wrong guess.** The flaky HTTP example at two faults was put down to a stray retry. That campaign had [another cause](finder-subset-is-flaky.md), and a later one [a third](stray-failover-is-flaky.md).
 
 **Test.** `LaterRequestsIT.aRefreshGetsItsFaultAlthoughItsRequestNumberChanges`, with a correct and a defective system. It replaces a campaign that passed whenever it ended before the
 first refresh, and otherwise ran out of time on a busy machine.

@@ -344,6 +344,21 @@ class PassEvidenceIT extends CampaignTestBase {
     }
 
     @Test
+    void theCrashOfAReplicaThatOnlyAStrayFailoverCalledPasses() throws Exception {
+        String text = formatFile("stray_failover", ONE_RUN)
+                .replace("late_window_ms: 2000", "late_window_ms: 0")
+                .replace(formatService("store", "leaf", 1), formatService("store", "leaf", 2))
+                .replace(formatVerdictService("backup", "backup"), formatService("backup", "leaf", 1));
+        try (TargetFactory factory = createFactory(text)) {
+            judgePlan(factory, "b", "error:backup.get.item@1");
+
+            Judgement judgement = judgePlan(factory, "b", "error:backup.get.item@1", "crash:store.1");
+
+            assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+        }
+    }
+
+    @Test
     void theCrashOfAReplicaThatThisCopyDoesNotCallIsNoPass() throws Exception {
         String text = formatFile("retry_budget", ONE_RUN)
                 .replace(formatService("store", "leaf", 1), formatService("store", "leaf", 2));

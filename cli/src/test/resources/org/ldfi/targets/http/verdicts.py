@@ -201,6 +201,17 @@ def serve_pinned_plan(request: Request) -> int:
     return 500 if index == len(STORE_URLS) - 1 else 200
 
 
+def serve_stray_failover(request: Request) -> int:
+    """After the first failed call to the backup, it once skips the first replica, as after a timeout in connecting."""
+    marker_path = Path(os.environ["COUNT_FILE"]).with_suffix(".skipped")
+    with suppress(OSError):
+        call(os.environ["BACKUP_URL"] + "/item", request.context)
+        return call(STORE_URLS[0] + "/item", request.context)
+    replica_index = 0 if marker_path.exists() else 1
+    marker_path.touch()
+    return call(STORE_URLS[replica_index] + "/item", request.context)
+
+
 def serve_retry_budget(request: Request) -> int:
     """Handles three failed calls in its life."""
     return 200 if call_store(request) or next(counter) < 3 else 500

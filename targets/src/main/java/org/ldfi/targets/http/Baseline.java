@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -151,6 +152,23 @@ record Baseline(
 
     Observation getLastRun() {
         return runs.get(runs.size() - 1);
+    }
+
+    /** Returns the paths at which {@code run} avoids the replica that gets the call in all runs of this baseline, and in one of {@code otherRuns}. */
+    Set<String> findStrayFailovers(Observation run, List<Observation> otherRuns) {
+        Set<List<String>> usualRoutes = getLastRun()
+                .streamCalls()
+                .filter(call -> !rotatingServices.contains(call.getService()))
+                .map(call -> List.of(call.path(), call.instance()))
+                .collect(Collectors.toSet());
+        Predicate<Call> isUsual = call -> usualRoutes.contains(List.of(call.path(), call.instance()));
+        Set<String> paths =
+                run.streamCalls().filter(isUsual.negate()).map(Call::path).collect(Collectors.toSet());
+        return otherRuns.stream()
+                .flatMap(Observation::streamCalls)
+                .filter(call -> paths.contains(call.path()) && isUsual.test(call))
+                .map(Call::path)
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether all runs are alike, with or without regard to the replicas that they used. */

@@ -518,7 +518,8 @@ final class ExperimentJudge {
             Set<Fault> runPoints = EvidenceBuilder.collectPoints(experiment, run);
             points.addAll(runPoints);
             if (run.countOwnFailures() == minFailureCount) {
-                reliablePoints.addAll(EvidenceBuilder.collectPoints(experiment, run.removeStrayRetries(passingRuns)));
+                reliablePoints.addAll(
+                        EvidenceBuilder.collectPoints(experiment, run.removeStrayRetries(passingRuns, baseline)));
             }
             run.streamCalls().forEach(call -> {
                 sites.add(new CallSite(call.getParentPath(), call.callName(), call.instance(), call.callerInstance()));

@@ -204,15 +204,19 @@ record Observation(
 
     /**
      * Returns this run without the retries that one of {@code otherRuns} did not need. No proxy sees every cause of a retry,
-     * such as a timeout that fires while the response is on its way.
+     * such as a timeout that fires while the response is on its way. After a timeout in connecting, the retry differs from the
+     * call in {@code baseline} only in its replica.
      */
-    Observation removeStrayRetries(List<Observation> otherRuns) {
+    Observation removeStrayRetries(List<Observation> otherRuns, Baseline baseline) {
         List<Set<String>> otherPaths =
                 otherRuns.stream().map(run -> run.getShape(false).keySet()).toList();
+        Set<String> failoverPaths = baseline.findStrayFailovers(this, otherRuns);
         List<String> strayPaths = streamCalls()
+                .filter(call -> failoverPaths.contains(call.path())
+                        || otherPaths.stream()
+                                .anyMatch(paths -> !paths.contains(call.path())
+                                        && paths.contains(call.path().replaceFirst("[0-9]+$", "1"))))
                 .map(Call::path)
-                .filter(path -> otherPaths.stream()
-                        .anyMatch(paths -> !paths.contains(path) && paths.contains(path.replaceFirst("[0-9]+$", "1"))))
                 .toList();
         return new Observation(
                 entry.removeCalls(strayPaths), steps, failure, faults, firedFaults, slowPath, hasStall, untracedCalls);

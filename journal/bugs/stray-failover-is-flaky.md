@@ -1,0 +1,14 @@
+# A stray failover made a correct system flaky
+
+Found in a rerun of the corrected HTTP example at two faults, on a busy machine.
+
+**How it showed.** Two pairs of `crash:license.1` and an unrelated fault "did not fire".
+
+**Cause.** One run of the unrelated fault had sent its call to the second replica. Only a retry with a higher number counted as stray, and an attempt that never reaches a proxy takes no number.
+So that crash had to fire. This was inferred from the sets that the search ran, and then reproduced by the test.
+
+**Fix.** A call is also stray if the baseline and another run of the same set send it to one other replica.
+
+**Test.** `PassEvidenceIT.theCrashOfAReplicaThatOnlyAStrayFailoverCalledPasses`.
+
+**Cost.** Like the fault of a stray retry, the crash of such a replica passes without having fired.
