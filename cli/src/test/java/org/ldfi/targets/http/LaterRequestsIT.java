@@ -27,7 +27,7 @@ class LaterRequestsIT extends CampaignTestBase {
     private static final String ERROR = "error:store.get.item@1";
     private static final String ONE_RUN = "repeats: 1\n";
     private static final String ORDER_CHECK = "expect: {may_fail: true, command: 'cd $LDFI_SCRATCH_DIRECTORY;"
-            + " if test $LDFI_STATUS = 200; then test -e $LDFI_RUN_ID.sent; else test -e $LDFI_RUN_ID.queued; fi'}";
+            + " if test $LDFI_STATUS = 200 || grep -q taken; then test -e $LDFI_RUN_ID.sent; else test -e $LDFI_RUN_ID.queued; fi'}";
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2000})
@@ -125,7 +125,11 @@ class LaterRequestsIT extends CampaignTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"201 sent, test -e $LDFI_RUN_ID.sent", "202 lost, true"})
+    @CsvSource({
+        "201 sent, test -e $LDFI_RUN_ID.sent",
+        "202 lost, true",
+        "202 sent --always-202, test -e $LDFI_RUN_ID.sent"
+    })
     void progressThatMayBeADefectIsAGap(String arguments, String sentCondition) throws Exception {
         String check = ORDER_CHECK.replace("test -e $LDFI_RUN_ID.sent", sentCondition);
 

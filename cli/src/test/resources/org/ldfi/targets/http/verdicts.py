@@ -325,16 +325,29 @@ def serve_queued_order(request: Request) -> int:
     return 200
 
 
+class AcceptingHandler(Handler):
+    """As queued_order, but every status is 202, and the body rejects the order that it queues."""
+
+    def do_GET(self) -> None:
+        request = Request(self.path.split("=")[1], {"traceparent": self.headers["traceparent"]})
+        body = b"taken" if serve_queued_order(request) == 200 else b"rejected"
+        send_body(self, 202, body)
+
+
+def send_body(handler: Handler, status: int, body: bytes) -> None:
+    handler.send_response(status)
+    handler.send_header("Content-Length", str(len(body)))
+    handler.end_headers()
+    handler.wfile.write(body)
+
+
 class RedirectHandler(Handler):
     """The role wrong_redirect: as reconnecting, with a wrong body in place of another status."""
 
     def do_GET(self) -> None:
         body = b"wrong" if state.get("is_broken") else b"correct"
         state["is_broken"] = not call_store(Request("", {"traceparent": self.headers["traceparent"]}))
-        self.send_response(302)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
+        send_body(self, 302, body)
 
 
 def serve_drifting_login(request: Request) -> int:
@@ -444,6 +457,8 @@ if "--start-call" in sys.argv:
     threading.Timer(1.5, call_backup, [{}]).start()
 if "health_checked" in sys.argv:
     threading.Thread(target=check_health, daemon=True).start()
+if "--always-202" in sys.argv:
+    server.RequestHandlerClass = AcceptingHandler
 if "wrong_redirect" in sys.argv:
     server.RequestHandlerClass = RedirectHandler
 if "--heartbeat" in sys.argv:

@@ -114,7 +114,7 @@ final class CheckRunner {
 
     /**
      * As {@link #runCheck}, after later requests. They may have completed what a successful response only announced, so that the state
-     * now passes with the response to no faults. Only status 202 tells that from the commit of a declined request; otherwise it is a gap.
+     * now passes with the response to no faults. Only a change of the status to 202 tells that from the commit of a declined request; otherwise it is a gap.
      */
     @Nullable
     Failure repeatCheck(Trial trial, Check check) throws IOException, InterruptedException {
@@ -134,7 +134,9 @@ final class CheckRunner {
         }
         // A check that also passes for an unused run id shows no completed work.
         Check unusedCheck = new Check(check.copy(), faultFree, UUID.randomUUID().toString(), control, false);
-        if (response.status() != HttpURLConnection.HTTP_ACCEPTED || runCommand(unusedCheck, true) == null) {
+        if (response.status() != HttpURLConnection.HTTP_ACCEPTED
+                || control.status() == response.status()
+                || runCommand(unusedCheck, true) == null) {
             trial.bed()
                     .gaps
                     .addGap(
