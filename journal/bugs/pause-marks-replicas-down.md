@@ -6,3 +6,5 @@
 - **Fix.** So does a failed response within two windows of a pause, unless the system has restarted since.
 - **Test.** `PausedProcessIT.aRequestThatFailsAfterAPauseHasTimedOutAHealthCheckIsNoFailure`.
 - **Cost.** The passes that refute such a failure.
+- **A regression.** Stateless services do not restart, so all repeats of a set fell into those windows, and a closed connection was flaky in place of a finding.
+  Another independent model tester found it. The next run now waits a window. `PausedProcessIT.aClosedConnectionIsAFailureDespiteAnEarlierPause` shows it.

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.UnreachedSteps;
@@ -107,7 +108,11 @@ final class ValidateCommand extends Subcommand {
                 "about " + CampaignSize.formatEstimate(size.countFaultSets()) + " sets of up to "
                         + formatCount(options.maxFaults(), "fault"));
         printField("cost", size.describeCost(spec, campaignOptions.getExperimentDelay()));
-        factory.describeTime(size.estimateExperiments(), estimateDroppedShare(size), Formats::formatDuration)
+        factory.describeTime(
+                        size.estimateExperiments(),
+                        estimateShare(size, DELAY_KINDS::contains),
+                        estimateShare(size, kind -> !kind.isOnAttempt()),
+                        Formats::formatDuration)
                 .ifPresent(text -> printField("time", text));
         if (spec instanceof TargetSpec.MeshText meshText) {
             UnreachedSteps.describeSteps(meshText.parseMesh(), options.requests())
@@ -119,14 +124,13 @@ final class ValidateCommand extends Subcommand {
         }
     }
 
-    /** Returns the share of the largest sets that have a fault for which a caller waits. */
-    private static double estimateDroppedShare(CampaignSize size) {
-        long delayCount = size.points().stream()
-                .filter(point -> DELAY_KINDS.contains(point.kind()))
-                .count();
+    /** Returns the share of the largest sets that have a fault of one of {@code kinds}. */
+    private static double estimateShare(CampaignSize size, Predicate<FaultKind> kinds) {
+        long pointCount =
+                size.points().stream().filter(point -> kinds.test(point.kind())).count();
         return 1
                 - Math.pow(
-                        1 - (double) delayCount / Math.max(1, size.points().size()),
+                        1 - (double) pointCount / Math.max(1, size.points().size()),
                         size.options().maxFaults());
     }
 

@@ -44,9 +44,13 @@ public interface TargetFactory extends AutoCloseable {
      * Estimates the wall time of experiments in real time, after a run without faults; or nothing if the target cannot.
      *
      * @param droppedShare the share of the experiments in which a caller waits for its timeout
+     * @param instanceFaultShare the share of the experiments with a fault of an instance or a link
      */
     default Optional<String> describeTime(
-            double experimentCount, double droppedShare, DoubleFunction<String> msFormatter) {
+            double experimentCount,
+            double droppedShare,
+            double instanceFaultShare,
+            DoubleFunction<String> msFormatter) {
         return Optional.empty();
     }
 

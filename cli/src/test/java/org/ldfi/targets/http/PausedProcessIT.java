@@ -32,6 +32,16 @@ class PausedProcessIT extends CampaignTestBase {
         assertThat(directory.resolve("paused")).exists();
     }
 
+    @Test
+    void aClosedConnectionIsAFailureDespiteAnEarlierPause() throws Exception {
+        Path file = writeServices(
+                formatVerdictService("front", "pause_and_disconnect").replace("verdicts.py", "evidence.py")
+                        + formatService("store", "leaf", 1) + "stateless: true\ncopies: 1");
+        Files.writeString(file, Files.readString(file).replaceFirst("late_window_ms: \\d+", "late_window_ms: 10000"));
+
+        assertThat(injectError(file).err()).contains("Outcome: violation").doesNotContain("flaky");
+    }
+
     /** The first process pauses itself for good while it starts its first copy, and so keeps the machine's lock. */
     @Test
     void aPausedProcessDoesNotBlockServicesThatMayRunSideBySide() throws Exception {
@@ -58,6 +68,10 @@ class PausedProcessIT extends CampaignTestBase {
                 formatVerdictService("front", role).replace("verdicts.py", program) + formatService("store", "leaf", 1)
                         + formatService("backup", "leaf", 1) + "stateless: " + isStateless + "\nrepeats: 1\ncopies: 1");
         Files.writeString(file, Files.readString(file).replace("${run_id}'", "${run_id}', timeout_ms: 5000"));
+        return injectError(file);
+    }
+
+    private CommandResult injectError(Path file) throws Exception {
         return Shell.createInCheckout(directory)
                 .runCommand("export LDFI_PID=$$; exec ldfi inject --fault error:store.get.item@1 --services " + file)
                 .assertExitCode(ExitCode.OK);

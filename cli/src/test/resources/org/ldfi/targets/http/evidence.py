@@ -66,15 +66,19 @@ def serve_full_disk(request: Request) -> int:
     return 507 if is_full else 200
 
 
+def pause_ldfi() -> None:
+    (PERSISTENT_DIRECTORY / "paused").touch()
+    os.kill(int(os.environ["LDFI_PID"]), signal.SIGSTOP)
+    state["is_marked_down"] = True
+    time.sleep(2)
+    os.kill(int(os.environ["LDFI_PID"]), signal.SIGCONT)
+
+
 def serve_paused_health_check(request: Request) -> int:
     """Pauses ldfi once, in the idle time after a failed call. The store is then marked down for the next request."""
     def pause_if_idle(request_time: float) -> None:
         if state["last_time"] == request_time and not (PERSISTENT_DIRECTORY / "paused").exists():
-            (PERSISTENT_DIRECTORY / "paused").touch()
-            os.kill(int(os.environ["LDFI_PID"]), signal.SIGSTOP)
-            state["is_marked_down"] = True
-            time.sleep(2)
-            os.kill(int(os.environ["LDFI_PID"]), signal.SIGCONT)
+            pause_ldfi()
 
     state["last_time"] = time.monotonic()
     if state.pop("is_marked_down", False):
@@ -82,6 +86,15 @@ def serve_paused_health_check(request: Request) -> int:
     if not call_store(request):
         threading.Timer(1, pause_if_idle, [state["last_time"]]).start()
     return 200
+
+
+def serve_pause_and_disconnect(request: Request) -> int:
+    """Closes the connection after a failed call, and pauses ldfi the first time."""
+    if call_store(request):
+        return 200
+    if not (PERSISTENT_DIRECTORY / "paused").exists():
+        pause_ldfi()
+    raise SystemExit
 
 
 def serve_health_fallback(request: Request) -> int:

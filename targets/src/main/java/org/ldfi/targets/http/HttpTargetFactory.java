@@ -77,7 +77,10 @@ public final class HttpTargetFactory implements TargetFactory {
 
     @Override
     public Optional<String> describeTime(
-            double experimentCount, double droppedShare, DoubleFunction<String> msFormatter) {
+            double experimentCount,
+            double droppedShare,
+            double instanceFaultShare,
+            DoubleFunction<String> msFormatter) {
         CopyTimes times = bed.pool.listCopies().get(0).getTimes();
         int copyCount = bed.pool.countUsableCopies();
         double runMs =
@@ -88,7 +91,8 @@ public final class HttpTargetFactory implements TargetFactory {
                 file.repeatCount() == 1 ? phaseCount : Math.max(file.repeatCount(), RepeatPolicy.DETECTION_PASS_COUNT);
         double experimentMs = phaseCount * runCount * runMs
                 + (file.isStateless() ? 0 : phaseCount * times.getFirstStartNanos() / 1e6);
-        double baseMs = countWindows(experimentCount, phaseCount, copyCount)
+        double delayedRequestCount = file.isStateless() ? 0 : experimentCount * instanceFaultShare;
+        double baseMs = (countWindows(experimentCount, phaseCount, copyCount) + 2 * delayedRequestCount / copyCount)
                         * file.timing().lateWindow().toMillis()
                 + experimentCount * experimentMs / copyCount;
         double droppedCount = Math.ceil(experimentCount * droppedShare / copyCount);

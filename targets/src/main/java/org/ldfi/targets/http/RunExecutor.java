@@ -50,6 +50,7 @@ final class RunExecutor {
 
     private final ServicesFile file;
     private final HttpClient client;
+    private final Set<SystemCopy> copiesWithFailureAfterPause = ConcurrentHashMap.newKeySet();
     private final SettleTimes settleTimes;
     private final OutcomeCheck check;
     private final UntracedCalls untraced;
@@ -136,6 +137,7 @@ final class RunExecutor {
                         && registry.requiresExclusiveRun(mode == RunMode.EXPLORATORY ? FaultSet.EMPTY : faults))) {
             throw new DisturbedRunException();
         }
+        awaitRecoveryFromPause(trial, copy);
         Experiment experiment = trial.deriveExperiment(faults);
         Run run = null;
         Transcript transcript;
@@ -369,6 +371,10 @@ final class RunExecutor {
         if (!isSettled && !hasFaults && failure == null) {
             backgroundCommands.recordUnsettledRun(run.getRecord().getCalls());
         }
+        boolean hasFailedAfterPause = failure != null && followsPause(copy, clock);
+        if (hasFailedAfterPause) {
+            copiesWithFailureAfterPause.add(copy);
+        }
         return new Transcript(
                 responses,
                 failure,
@@ -376,8 +382,15 @@ final class RunExecutor {
                 durationNanos,
                 hasClientStall
                         || clock.getPausedNanos() > pausedNanos
-                        || (failure != null && followsPause(copy, clock))
+                        || hasFailedAfterPause
                         || copy.getProxies().hasDelayedEvent(run));
+    }
+
+    /** Without this wait, all repeats of a run that has failed after a pause would follow that pause too, and be void. */
+    private void awaitRecoveryFromPause(Trial trial, SystemCopy copy) throws TargetException, InterruptedException {
+        if (copiesWithFailureAfterPause.remove(copy) && followsPause(copy, trial.bed().clock)) {
+            trial.awaitTime(file.timing().lateWindow());
+        }
     }
 
     /** Health checks fail while the proxies are paused. They take up to a window to recover, and a window for late work may precede the request. */
