@@ -27,3 +27,4 @@ before the first read of the verdict. The plant `verdict-while-cut-off` fails on
 
 `check_plants.py` reported it as not detected. With only the first guard removed, a coordinator answers the second result with `conflict`, which
 failed another check than the named one. The patch now also answers `counted`, and fails `check_tasks_are_counted_once`, 54 times in one run.
+An independent model reviewer found that easier to detect, so the earlier patch stays as `duplicate-is-conflict`, with the check that it fails.
