@@ -20,6 +20,7 @@ import org.ldfi.targets.http.proxy.CommandNames.Command;
 final class ByteStreamFaults extends ConnectionFaults {
     private static final Set<String> TRANSACTION_STARTS = Set.of("begin", "start", "multi");
     private static final Set<String> TRANSACTION_ENDS = Set.of("commit", "end", "rollback", "exec");
+    private static final Set<String> SUBSCRIBING_COMMANDS = Set.of("subscribe", "psubscribe", "ssubscribe", "listen");
     /** The Redis commands that consume what they return, so that two equal replies are two deliveries. */
     private static final Pattern CONSUMING_COMMAND = Pattern.compile("pop|move|xread");
     /** The commands whose reply counts what they have changed. */
@@ -177,6 +178,9 @@ final class ByteStreamFaults extends ConnectionFaults {
         hasAttemptInTransaction = !endsTransaction
                 && (attempt != null || (hasAttemptInTransaction && !TRANSACTION_STARTS.contains(command.name())));
         hasCommand = true;
+        if (SUBSCRIBING_COMMANDS.contains(command.name())) {
+            recordSubscription(run);
+        }
         isStreaming |= (framer.getDialect() == Dialect.REDIS || framer.getDialect() == Dialect.MYSQL)
                 && STREAMING_COMMAND.matcher(command.sample()).lookingAt();
         isPoll = instance.route.naming().getTraffic().isBackground(content);

@@ -46,10 +46,6 @@ final class CallerCache {
      */
     CompletableFuture<Optional<Boolean>> lookUpCaller(String instance, Channel caller) {
         Channel connection = caller instanceof Http2StreamChannel ? caller.parent() : caller;
-        if (!(connection.remoteAddress() instanceof InetSocketAddress source
-                && connection.localAddress() instanceof InetSocketAddress destination)) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
         CompletableFuture<Optional<Boolean>> result = new CompletableFuture<>();
         CompletableFuture<Optional<Boolean>> cachedResult = resultsByConnection
                 .computeIfAbsent(connection, key -> new ConcurrentHashMap<>())
@@ -58,11 +54,26 @@ final class CallerCache {
         return cachedResult != null
                 ? cachedResult
                 : result.completeAsync(
-                        () -> isAbandoned(connection, startNanos)
-                                ? Optional.empty()
-                                : Optional.ofNullable(
-                                        lookup.isCaller(instance, source.getPort(), destination.getPort())),
+                        () -> isAbandoned(connection, startNanos) ? Optional.empty() : callLookup(instance, connection),
                         connection.eventLoop().inEventLoop() ? executor : Runnable::run);
+    }
+
+    /** Returns the first of {@code instances} that is known to have opened the connection {@code caller}, or an empty string. */
+    CompletableFuture<String> findCaller(Collection<String> instances, Channel caller) {
+        return CompletableFuture.supplyAsync(
+                () -> instances.stream()
+                        .filter(instance -> caller.isActive()
+                                && callLookup(instance, caller).orElse(false))
+                        .findFirst()
+                        .orElse(""),
+                executor);
+    }
+
+    private Optional<Boolean> callLookup(String instance, Channel connection) {
+        return (connection.remoteAddress() instanceof InetSocketAddress source
+                        && connection.localAddress() instanceof InetSocketAddress destination)
+                ? Optional.ofNullable(lookup.isCaller(instance, source.getPort(), destination.getPort()))
+                : Optional.empty();
     }
 
     /** The search for a closed socket takes longest, so a backlog of callers that have timed out would keep growing. */

@@ -41,6 +41,13 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     private boolean isEnding;
     private @Nullable Attempt droppedAttempt;
 
+    /** The caller's instance if it has subscribed, or else an empty string. */
+    private CompletableFuture<String> subscriber = CompletableFuture.completedFuture("");
+
+    private boolean hasSubscribed;
+    /** The run of the first subscription, whose messages race with the lookup of the {@link #subscriber}. */
+    private @Nullable Run subscriptionRun;
+
     ConnectionFaults(InstanceProxy instance, Channel caller) {
         this.instance = instance;
         this.caller = caller;
@@ -131,6 +138,19 @@ abstract class ConnectionFaults implements Tunnel.Filter {
                 isolation.addDisconnectedCaller(candidate, caller);
                 Channels.closeAbruptly(upstream == null ? caller : upstream);
             }
+        }
+    }
+
+    /** Records that the caller has subscribed. All subscribers get equal messages, which only their instances tell apart. */
+    final void recordSubscription(@Nullable Run run) {
+        if (!hasSubscribed) {
+            hasSubscribed = true;
+            subscriptionRun = run;
+            List<String> candidates = instance.registry.getInstances().stream()
+                    .filter(proxy -> !proxy.isDatabase)
+                    .map(proxy -> proxy.route.instance())
+                    .toList();
+            subscriber = instance.registry.getCallerCache().findCaller(candidates, caller);
         }
     }
 
@@ -239,7 +259,8 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         if (connectedCaller != null && crashedInstances.contains(connectedCaller)) {
             naming.getTraffic().recordUnenforcedCrash(connectedCaller);
         }
-        Message command = Message.ofCommand(content);
+        Message command =
+                Message.ofCommand(content, isReadingCaller || run.equals(subscriptionRun) ? "" : subscriber.getNow(""));
         return run.recordCommand(instance.route.instance(), naming.formatCommandName(callName, command), command);
     }
 

@@ -8,8 +8,10 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.FaultKind;
@@ -40,15 +42,22 @@ public record Message(
 
     static final Message OPAQUE_COMMAND = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false, 0);
 
-    /** Returns what stands for a message without a trace id. Its words are the body, and its values the headers; they tell racing ones apart. */
-    static Message ofCommand(MessageContent content) {
+    /**
+     * Returns what stands for a message without a trace id. Its words are the body, and its values the headers; they tell racing ones apart.
+     *
+     * @param subscriber the instance that receives the message through a subscription, or an empty string
+     */
+    static Message ofCommand(MessageContent content, String subscriber) {
         if (content.isOpaque()) {
             return OPAQUE_COMMAND;
         }
         List<String> values = content.listValues();
         List<Map.Entry<String, String>> headers = IntStream.range(0, values.size())
                 .mapToObj(index -> Map.entry("value" + index, values.get(index)))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (!subscriber.isEmpty()) {
+            headers.add(Map.entry("subscriber", subscriber));
+        }
         return new Message("", "", 0, headers, ByteString.copyFromUtf8(content.text()), List.of(), false, 0);
     }
 
