@@ -69,7 +69,7 @@ public final class EvidenceChecker {
                         experiment.faults(),
                         FaultedSpans.findSpans(root, experiment.faults())));
             }
-            judgement = createJudgement(cause, reason, tree, evidence);
+            judgement = createJudgement(CommandTables.addTables(cause, root), reason, tree, evidence);
         }
         return new CheckedEvidence(judgement, root);
     }

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.ldfi.lineage.CommandTables;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Cause;
 import org.ldfi.model.ExceededMaximum;
@@ -44,9 +45,9 @@ public final class ProblemGroups {
             if (key.kind() == ProblemKind.UNHANDLED_CALLS) {
                 callNamesByService
                         .computeIfAbsent(cause.service(), absent -> new HashSet<>())
-                        .add(cause.subject());
+                        .add(CommandTables.removeTables(cause));
                 if (!ProblemText.isLateAnswer(finding)) {
-                    failedCalls.add(new Call(cause.service(), cause.subject()));
+                    failedCalls.add(new Call(cause.service(), CommandTables.removeTables(cause)));
                 }
             }
         }
@@ -104,7 +105,9 @@ public final class ProblemGroups {
 
     /** Returns the id that releases before 0.4.0 gave the problem of {@code cause}, whatever the client's result. */
     public static String computeFormerProblemId(Cause cause) {
-        return ProblemKey.of(cause).withResult("").computeId();
+        return ProblemKey.of(cause.refine(cause.service(), CommandTables.removeTables(cause), cause.mechanism()))
+                .withResult("")
+                .computeId();
     }
 
     /** Returns {@code findings} with the first of each problem moved to the front, broken invariants before the others. */

@@ -6,6 +6,7 @@ import static org.ldfi.cli.CommandResult.runLdfi;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -50,6 +51,15 @@ class CommandCampaignIT {
     @ValueSource(strings = {"token", "cursor"})
     void pollWithAChangingValueLetsACorrectSystemPass(String variant) throws IOException {
         runCampaign(variant).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void commandsOnDifferentTablesGiveDifferentFindings() throws IOException {
+        runCampaign("tables").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(CampaignDirectory.open(directory.resolve("out")).readResult().findings())
+                .map(finding -> finding.cause().subject())
+                .containsExactlyInAnyOrder("cache._.tcp.get on order", "cache._.tcp.get on price");
     }
 
     private CommandResult runCampaign(String variant) throws IOException {

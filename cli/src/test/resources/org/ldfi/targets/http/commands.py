@@ -62,6 +62,8 @@ def serve_page() -> bool:
         return send_command("PING")
     if VARIANT == "polled":
         return send_command("GET", "flags")
+    if VARIANT == "tables":
+        return send_command("GET", f"order:{len(served_paths)}") and send_command("GET", "price:1")
     if VARIANT == "pipeline":
         return count_pipeline_replies() != 1
     if VARIANT in ("race", "sequence"):

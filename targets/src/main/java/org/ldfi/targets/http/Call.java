@@ -117,6 +117,11 @@ record Call(
                 message);
     }
 
+    /** Returns the table of a database command, or an empty string. */
+    String getTable() {
+        return message == null ? "" : message.getTable();
+    }
+
     String getRequestBody() {
         return request.substring(request.indexOf(' ') + 1);
     }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.CommandTables;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.lineage.InjectionPoints;
@@ -157,7 +158,7 @@ final class EvidenceBuilder {
                 Results.UNAVAILABLE,
                 0,
                 0,
-                formatGroup(site.callerInstance(), site.parentPath()),
+                formatGroup(site.callerInstance(), site.parentPath(), ""),
                 new SpanKind.Rpc(site.instance(), 0, 0, null))));
         call.children().stream().sorted(Comparator.comparing(Call::getName)).forEach(child -> addAttempt(id, child));
     }
@@ -174,14 +175,17 @@ final class EvidenceBuilder {
                 call.result(),
                 handlerResult == null ? 0 : 1,
                 0,
-                formatGroup(call.callerInstance(), call.getParentPath()),
+                formatGroup(call.callerInstance(), call.getParentPath(), call.getTable()),
                 new SpanKind.Rpc(call.instance(), 0, 0, null)));
         if (handlerResult != null) {
             addHandler(id, "handler", handlerResult, call, null);
         }
     }
 
-    private static @Nullable String formatGroup(@Nullable String caller, String parentPath) {
+    private static @Nullable String formatGroup(@Nullable String caller, String parentPath, String table) {
+        if (!table.isEmpty()) {
+            return CommandTables.formatGroup(table);
+        }
         return caller == null || !parentPath.isEmpty() ? null : InjectionPoints.formatCallerGroup(caller);
     }
 }

@@ -40,6 +40,9 @@ public record Message(
     /** A campaign cuts no stream after more messages than a stream of this length allows. */
     static final int MAX_COUNTED_MESSAGES = FaultKind.MAX_CUT_MESSAGE_COUNT + 1;
 
+    /** HTTP allows no such name. */
+    private static final String TABLE_TRAILER = "(table)";
+
     static final Message OPAQUE_COMMAND = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false, 0);
 
     /**
@@ -58,7 +61,15 @@ public record Message(
         if (!subscriber.isEmpty()) {
             headers.add(Map.entry("subscriber", subscriber));
         }
-        return new Message("", "", 0, headers, ByteString.copyFromUtf8(content.text()), List.of(), false, 0);
+        return new Message(
+                "",
+                "",
+                0,
+                headers,
+                ByteString.copyFromUtf8(content.text()),
+                List.of(Map.entry(TABLE_TRAILER, TableNames.readTable(content))),
+                false,
+                0);
     }
 
     /** Returns the first value of the header {@code name}, or an empty string. */
@@ -69,6 +80,11 @@ public record Message(
     /** As {@link #getHeader}, for a field of gRPC's trailers, which a response without a body has among its headers. */
     String getTrailer(String name) {
         return findValue(Stream.concat(trailers.stream(), headers.stream()), name);
+    }
+
+    /** Returns the {@linkplain TableNames table} of a database command, or an empty string. */
+    public String getTable() {
+        return getTrailer(TABLE_TRAILER);
     }
 
     private static String findValue(Stream<Map.Entry<String, String>> fields, String name) {

@@ -107,22 +107,24 @@ class ProxyKnownIssuesTest {
         assertThat(fixture.endRun().getCalls()).hasSize(2);
     }
 
-    /** A finding's id holds the name of its call, without the attempt's number. */
+    /** A finding's id holds the name and the table of its call, without the attempt's number. */
     @Test
     @ExpectedFailure
-    void queriesOfDifferentTablesHaveDifferentNames() throws Exception {
+    void differentQueriesOfOneTableHaveDifferentCauses() throws Exception {
         openConnection(Protocol.TCP);
         String ready = CommandNamesTest.formatPostgres('Z', "I");
         passText(caller, handler, CommandNamesTest.POSTGRES_STARTUP);
         passText(handler, caller, ready);
         fixture.beginRun();
 
-        for (String table : List.of("orders", "prices")) {
-            passText(caller, handler, CommandNamesTest.formatPostgres('Q', "SELECT * FROM " + table + "\0"));
+        for (String column : List.of("status", "price")) {
+            passText(caller, handler, CommandNamesTest.formatPostgres('Q', "SELECT " + column + " FROM orders\0"));
             passText(handler, caller, ready);
         }
 
-        assertThat(fixture.endRun().getCalls()).map(CallRecord::callName).doesNotHaveDuplicates();
+        assertThat(fixture.endRun().getCalls())
+                .map(call -> call.callName() + call.request().getTable())
+                .doesNotHaveDuplicates();
     }
 
     @Test

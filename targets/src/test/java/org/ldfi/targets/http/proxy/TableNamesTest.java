@@ -1,0 +1,41 @@
+package org.ldfi.targets.http.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.targets.http.proxy.CommandNamesTest.formatResp;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TableNamesTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '^', textBlock = """
+            select  | SELECT * FROM orders WHERE id = 7                      | orders
+            select  | /* from app */ SELECT 'from ann' FROM "t1"."prices"    | prices
+            select  | SELECT 'it\\'s from ann'                               | ^^
+            insert  | insert into `events_2027`(id) values (1)               | events__
+            execute | UPDATE stock SET n = n - 1 FROM orders                 | stock
+            get     | get cart:17                                            | cart
+            set     | set note 0 0 8 from ann                                | ^^
+            """)
+    void tableHoldsNoValue(String name, String sample, String expected) {
+        assertThat(readTable(name, sample)).isEqualTo(expected);
+    }
+
+    @Test
+    void keyCountsOnlyWithAPrefix() {
+        assertThat(readTable("get", formatResp("GET", "cart:ann"))).isEqualTo("cart");
+        assertThat(readTable("get", formatResp("GET", "ann"))).isEmpty();
+    }
+
+    @Test
+    void mongoCommandHasItsCollection() {
+        String header = "\0".repeat(12) + "\335\7" + "\0".repeat(11);
+
+        assertThat(readTable("update", header + "\2update\0\7\0\0\0orders\0")).isEqualTo("orders");
+    }
+
+    private static String readTable(String name, String sample) {
+        return TableNames.readTable(MessageContent.ofValues("db.0.tcp." + name, sample));
+    }
+}
