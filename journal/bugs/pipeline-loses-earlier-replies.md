@@ -9,3 +9,4 @@
 - **Test:** `PipelineFaultsTest`, `CommandCampaignIT`.
 - **Cost and limits:** A command that may get no reply is not counted: memcached's with the flag `q`, and `OP_COMPRESSED`, which hides `moreToCome`. Its reply is lost with the fault
   (an expected failure in `PipelineFaultsTest`). A quiet command's reply need not name its key, so it cannot be attributed.
+  A binary MySQL row starts as an OK packet does, so a prepared statement's result of over 255 packets counts as several replies (an expected failure too).

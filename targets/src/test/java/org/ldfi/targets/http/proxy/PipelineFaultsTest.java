@@ -143,12 +143,22 @@ class PipelineFaultsTest {
     @ParameterizedTest
     @CsvSource({"drop-request, 5", "drop-response, 5", "reset, 1", "crash-during, 300", "drop-response, 256"})
     void earlierMysqlReplyArrives(String kind, int packetCount) throws IOException {
+        assertEarlierMysqlReplyArrives(kind, packetCount, "\1x");
+    }
+
+    @Test
+    @ExpectedFailure
+    void earlierMysqlReplyWithOver255BinaryRowsArrives() throws IOException {
+        assertEarlierMysqlReplyArrives("reset", 300, "\0\0\1x");
+    }
+
+    private void assertEarlierMysqlReplyArrives(String kind, int packetCount, String row) throws IOException {
         String ok = "\0\0\0\2\0\0\0";
         passText(handler, caller, formatMysql(0, "\n8.0\0"));
         passText(caller, handler, formatMysql(1, "\0\2\0\0user"));
         passText(handler, caller, formatMysql(2, ok));
         String rows = IntStream.range(1, packetCount)
-                .mapToObj(number -> formatMysql(number, "\1x"))
+                .mapToObj(number -> formatMysql(number, row))
                 .collect(Collectors.joining());
         String closeStatement = formatMysql(0, "\31\1\0\0\0");
 

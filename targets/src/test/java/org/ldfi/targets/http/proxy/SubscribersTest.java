@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.ldfi.ExpectedFailure;
 
 /** The equal messages of several subscribers differ in a header, from which racing calls get their names. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -18,8 +19,19 @@ class SubscribersTest {
 
     @Test
     void publishedMessageNamesItsSubscriber() throws Exception {
-        fixture.startInstance("audit.0", Protocol.HTTP);
         fixture.startInstance("worker.0", Protocol.HTTP);
+
+        assertMessageNamesWorker();
+    }
+
+    @Test
+    @ExpectedFailure
+    void publishedMessageNamesASubscriberWithoutAProxy() throws Exception {
+        assertMessageNamesWorker();
+    }
+
+    private void assertMessageNamesWorker() throws Exception {
+        fixture.startInstance("audit.0", Protocol.HTTP);
         ProxyFixture.Instance broker = fixture.startInstance("redis.0", Protocol.TCP);
         fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> instance.equals("worker.0"));
         Socket caller = broker.connectCaller();
