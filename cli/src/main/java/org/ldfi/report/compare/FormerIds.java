@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.ClientResult;
+import org.ldfi.lineage.CommandTables;
 import org.ldfi.lineage.ExitCauses;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.ExceededMaximum;
@@ -172,7 +173,7 @@ final class FormerIds {
         return !earlier.cause().hasEarlierFormat()
                 || ExitCauses.isExit(finding.cause())
                 || (names.contains(finding.cause().endpoint())
-                        && names.contains(finding.cause().subject()));
+                        && names.contains(CommandTables.removeTables(finding.cause())));
     }
 
     private static boolean hasNewCounter(
