@@ -27,6 +27,7 @@ coverage gap, which makes the verdict `incomplete`. [docs/proxy.md](../docs/prox
 | A proxy's problem is disregarded once its service has spoken HTTP | A connection on which a caller speaks another protocol now gets the faults of plain TCP. |
 | `GrpcClient` takes OK with a partial message for 200 | Confirmed. It is now `INTERNAL`. |
 | `GrpcClient` takes a 200 that is no gRPC for success | Refuted: without `grpc-status`, `GrpcCode.fromPlainResponse` gives `UNKNOWN`. |
+| Corrected Python systems fail under `crash-mid-response` | The findings are true. Ten answer 500, because `IncompleteRead` is no `OSError` and they do not catch it. One has no retry. |
 | Latin-1 bytes in a target change | Confirmed: they became U+FFFD. Netty's encoder writes only UTF-8, so they are now percent-encoded. |
 | Chunk extensions and the body of a 205 are dropped | Not changed, and now documented. Extensions belong to one connection, and a 205 must have no body. |
 
