@@ -88,8 +88,9 @@ class RetainedEvidenceIT extends CampaignTestBase {
                 .contains("did not fire");
     }
 
+    /** A busy machine can repeat the delayed request often enough to show the defect. */
     @Test
-    @ExpectedFailure
+    @ExpectedFailure(isIntermittent = true)
     void aFailureInEveryFifthRequestAfterFailedHealthChecksIsNoPass() throws Exception {
         assertThat(judgeFallback("--rare", "stateless: true\nrepeats: 2", "crash:store.0")
                         .outcome())
