@@ -7,10 +7,11 @@ defect.
 
 **Cause.** `FailureTracer` took the first child whose result was no known success, wherever the faults were.
 
-**Fix.** Without structured evidence, it prefers a call that a fault has hit. On real services, a status of 4xx without a fault is no origin at all. Times were
+**Fix.** Without structured evidence, it prefers a call that a fault has hit. Ignoring every unfaulted 4xx was undone:
+it merged a 401 and a 403 that only followed a failover. Times were
 rejected, since they race.
 
 **Test.** `AcceptanceScopeTest.resultThatNoFaultHasCausedIsNoOrigin`, `FailedResponsesIT.status404ThatNoFaultHasCausedIsNoOrigin`.
 
 **Cost.** Such findings get new ids, with the old one as a former id. **Open:** structured evidence, whose causes lineage derives for whole families of sets
-without their faults, and a command whose faulted calls all recover. See `ReportKnownIssuesTest.resultOfEveryRunIsNoOriginAfterARecoveredFault`.
+without their faults, and a run whose faulted calls all recover. See `ReportKnownIssuesTest.resultOfEveryRunIsNoOriginAfterARecoveredFault`.

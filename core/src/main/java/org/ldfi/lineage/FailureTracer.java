@@ -226,7 +226,7 @@ final class FailureTracer {
         return new Cause(Outcome.VIOLATION, service, formerSubject, mechanism).refine(service, subject, mechanism);
     }
 
-    /** On real services, a status of 4xx without a fault is an answer, and {@link #traceHandledFailure} then finds the origin. */
+    /** Prefers the failure of a call that a fault has hit. */
     private @Nullable TraceNode findFailedChild(List<TraceNode> children) {
         if (faultedSpans.isEmpty()) {
             return findFailedChild(children, child -> true);
@@ -236,11 +236,7 @@ final class FailureTracer {
         TraceNode failure = findFailedChild(
                 children,
                 child -> faultedSpans.contains(child) || faulted.stream().anyMatch(other -> isSameCall(child, other)));
-        boolean isReal = path.get(0).getName().startsWith(FailurePath.ENTRY_PREFIX);
-        return failure == null
-                ? findFailedChild(
-                        children, child -> !isReal || !child.getResult().startsWith("4"))
-                : failure;
+        return failure == null ? findFailedChild(children, child -> true) : failure;
     }
 
     /**

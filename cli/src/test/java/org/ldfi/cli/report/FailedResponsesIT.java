@@ -88,6 +88,13 @@ class FailedResponsesIT {
     }
 
     @Test
+    void status404AfterARecoveredFaultIsTheOrigin() {
+        assertThat(runCampaign("late-miss").readResult().findings())
+                .map(finding -> finding.cause().mechanism())
+                .containsExactlyInAnyOrder("returned 404", "no attempt succeeded");
+    }
+
+    @Test
     void findingWhoseStoredReasonHasACredentialReplays() {
         Run run = runCampaign("count-2");
         // Releases before 0.4.0 stored the reason without a mask.
@@ -113,7 +120,7 @@ class FailedResponsesIT {
                   bank: {start: 'exec python3 -S %1$s %2$s'}
                 expect: {command: 'echo violated; ! grep -s . "$LDFI_SCRATCH_DIRECTORY/violation"'}
                 """.formatted(
-                        PROGRAM, effect, effect.matches("none|(count|exit|miss)-.*") ? 0 : 4000));
+                        PROGRAM, effect, effect.matches("none|late-miss|(count|exit|miss)-.*") ? 0 : 4000));
         Stream<Object> arguments = Stream.of("--services", file, "--max-faults=1", "--fault-kinds=error");
         return new Campaigns(root)
                 .run(effect, Stream.concat(arguments, Stream.of(options)).toArray());

@@ -46,6 +46,9 @@ class Handler(BaseHTTPRequestHandler):
             self.call_bank("/cache")
         is_refused = HAS_FAILED.is_set() and EFFECT in ("outage", "breaker")
         path = "/refund" if EFFECT.endswith("-refund") else "/charge"
+        if self.path == "/order" and EFFECT == "late-miss" and not self.call_bank("/login"):
+            self.call_bank("/login")
+            path = "/cache"
         self.send_response(200 if self.path != "/order" or (not is_refused and self.call_bank(path)) else 503)
         self.send_header("Content-Length", "0")
         self.end_headers()
