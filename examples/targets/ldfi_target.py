@@ -29,8 +29,8 @@ sys.addaudithook(record_open)
 
 
 def write_answer(answer: dict[str, Any]) -> None:
-    """Prints `answer` with the data files that were read since the previous one. `source_digest` covers the code."""
-    paths = sorted({path for path in OPENED_PATHS if path.isprintable() and not path.endswith((".py", ".pyc"))})
+    """Prints `answer` with the files that were opened for reading since the previous one."""
+    paths = sorted({path for path in OPENED_PATHS if path.isprintable() and not path.endswith(".pyc")})
     OPENED_PATHS.clear()
     print(json.dumps({**answer, "read_files": paths} if paths else answer), flush=True)
 

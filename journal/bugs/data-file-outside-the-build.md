@@ -4,7 +4,8 @@
 - **Symptom:** A target read `rules.py.txt`, which no command names. The resume kept the results of its old content.
 - **Cause:** Only named files, and nearby files with the suffix of code or [configuration](python-target-resumes-over-changed-config.md), were compared.
 - **Fix:** The Python libraries, whose default `version` is ldfi's own promise, report each file that the process opens, through an audit hook. Its checksum is pinned before that
-  answer is stored, so a local resume also notices a file that only faults reach.
+  answer is stored, so a local resume also notices a file that only faults reach. The first version missed absent files and those ending in `.py`.
+  A file whose existence is only tested is still missed.
 - **Open:** Other languages, child processes, services and clusters rely on the `version` or `build_id` that the user gives. Counting every nearby file would take notes and outputs for code, and
   still miss a file elsewhere. A cluster would compare files such as `/etc/hostname` between its machines. In general no fix exists: ldfi cannot see what a container or a remote
   server reads, and only running every experiment again shows that none has changed.

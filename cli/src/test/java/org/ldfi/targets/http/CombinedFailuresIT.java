@@ -12,6 +12,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.report.problem.ProblemGroups;
@@ -68,6 +69,14 @@ class CombinedFailuresIT extends CampaignTestBase {
                             directory.resolve("system/services.yaml"))
                     .assertExitCode(ExitCode.OK);
         }
+    }
+
+    @Test
+    @ExpectedFailure
+    void anExitAfterAFailedCheckIsReported() throws IOException {
+        runEffects("out", "violation exit-after-check");
+
+        assertThat(readResult("out").findings().get(0).reason()).contains("exited");
     }
 
     /** The check reads the state through the service that has the {@code effects}. */

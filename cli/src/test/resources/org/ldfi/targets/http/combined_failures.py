@@ -39,6 +39,8 @@ class Handler(BaseHTTPRequestHandler):
         violation_file = Path(os.environ["LDFI_SCRATCH_DIRECTORY"], "violation-" + run_id)
         status = 503 if HAS_OUTAGE.is_set() and path == "/page" else 200
         body = violation_file.read_bytes() if violation_file.exists() else b"ok"
+        if path == "/violation" and violation_file.exists() and "exit-after-check" in sys.argv:
+            threading.Timer(3 * LATE_WORK_DELAY_S, os._exit, [1]).start()
         if path == "/page":
             try:
                 call_store("/charge", {"traceparent": self.headers["traceparent"]})

@@ -173,6 +173,16 @@ class BuildWatchTest {
         }
     }
 
+    @Test
+    void anAbsentFileThatTheTargetTriedToReadIsPinned() {
+        String path = directory.resolve("optional.txt").toString();
+        BuildWatch watch = createWatch("run");
+
+        watch.recordReadFiles(List.of(path));
+
+        watch.setReadListener(checksums -> assertThat(checksums).containsKey(path));
+    }
+
     private BuildWatch createWatch(String command) {
         return new BuildWatch(List.of(new ShellCommand(command, directory)), List.of(), List.of());
     }
