@@ -89,6 +89,23 @@ class LaterRequestsIT extends CampaignTestBase {
                 .assertExitCode(ExitCode.FINDINGS);
     }
 
+    @Test
+    void aGeneratedIdIsNoPartOfTheNameOfADelayedCall() throws Exception {
+        Path file = writeServices(formatVerdictService("front", "health_checked --fallback --generated-id")
+                + formatService("store", "leaf", 1) + formatService("backup", "leaf", 1) + "copies: 1\n" + ONE_RUN);
+        try (TargetFactory factory = new TargetSpec.HttpServices(
+                        "services.yaml",
+                        Files.readString(file),
+                        file.getParent().toString())
+                .createFactory()) {
+            assertThat(HttpTargetTestBase.runExperiment(factory, "crash:store.0")
+                            .notes()
+                            .otherPoints())
+                    .map(Object::toString)
+                    .contains("error:backup.get.item._@1");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"204, VIOLATION", "503, PASS"})
     void aReconnectionExplainsAnErrorButNoWrongAnswer(int status, Outcome expectedOutcome) throws Exception {

@@ -260,7 +260,8 @@ def serve_health_checked(request: Request) -> int:
     """Handles a failed call, but not a store that three health checks in a row have found down."""
     if state.get("down_count", 0) >= 3:
         if "--fallback" in sys.argv:
-            return call(os.environ["BACKUP_URL"] + "/item", request.context)
+            suffix = f"/{int.from_bytes(os.urandom(3), 'big')}" if "--generated-id" in sys.argv else ""
+            return call(os.environ["BACKUP_URL"] + "/item" + suffix, request.context)
         return 200 if "--fixed" in sys.argv else 500
     call_store(request)
     return 200

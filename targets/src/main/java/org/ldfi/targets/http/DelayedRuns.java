@@ -19,10 +19,21 @@ final class DelayedRuns {
      * @param version grows when the trials of the experiment become outdated
      * @param points the injection points that they reached, and the other passes of their phase did not
      * @param recurringPoints those that two of them reached, which rules out a stray retry
+     * @param latestRunsByPhase these show which parts of the names of their calls are generated
      */
-    record Coverage(int version, Set<Fault> points, Set<Fault> recurringPoints, Set<Fault> firedFaults) {
+    record Coverage(
+            int version,
+            Set<Fault> points,
+            Set<Fault> recurringPoints,
+            Set<Fault> firedFaults,
+            Map<Integer, Observation> latestRunsByPhase) {
         Coverage(int version) {
-            this(version, ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
+            this(
+                    version,
+                    ConcurrentHashMap.newKeySet(),
+                    ConcurrentHashMap.newKeySet(),
+                    ConcurrentHashMap.newKeySet(),
+                    new ConcurrentHashMap<>());
         }
     }
 
@@ -40,6 +51,10 @@ final class DelayedRuns {
                 experiment, new Coverage(version), (old, empty) -> old.version() < version ? empty : old);
         if (coverage.version() > version) {
             return false;
+        }
+        Observation previousRun = coverage.latestRunsByPhase().put(watch.phase(), run);
+        if (previousRun != null) {
+            trial.bed().names.learnMasks(previousRun, run);
         }
         // The commands that precede the request are not its calls.
         List<String> earlierPaths = run.streamCalls()
