@@ -1,4 +1,4 @@
-# A stray failover made a correct system flaky
+# A stray failover made a correct system flaky (partly open)
 
 Found in a rerun of the corrected HTTP example at two faults, on a busy machine.
 
@@ -8,6 +8,9 @@ Found in a rerun of the corrected HTTP example at two faults, on a busy machine.
 So that crash had to fire. This was inferred from the sets that the search ran, and then reproduced by the test.
 
 **Fix.** A call is also stray if the baseline and another run of the same set send it to one other replica.
+
+**What stays open.** The rerun with this fix, at a load average of about 70 on 32 cores, still had two flaky pairs. In one, `crash:license.2` did not fire, as if a retry had skipped a replica; the
+baseline has no retry to compare it with. In the other, the request failed once under errors in two of its three attempts. Why those attempts failed is not known.
 
 **Test.** `PassEvidenceIT.theCrashOfAReplicaThatOnlyAStrayFailoverCalledPasses`.
 
