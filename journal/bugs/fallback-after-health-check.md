@@ -9,3 +9,5 @@
 - **Cost.** Two windows for each such set and position. The tutorial's last campaign, with a window of 1 s, took 151 s in place of 146 s, in one run each on three busy cores.
 - **Open.** A delayed request gets no repeats, so a defect there that shows in only some requests can pass (`aFailureInEveryFifthRequestAfterFailedHealthChecksIsNoPass`, an expected failure).
   A run ends its faults before its check, so each of 29 repeats would need its own window. That was not built.
+
+With the default window, one campaign on replicated services with state took 11m33s after this change and others, and 3m07s before. Each ran once, on a busy machine.

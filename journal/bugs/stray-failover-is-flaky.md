@@ -12,6 +12,6 @@ So that crash had to fire. This was inferred from the sets that the search ran, 
 **What stays open.** The rerun with this fix, at a load average of about 70 on 32 cores, still had two flaky pairs. In one, `crash:license.2` did not fire, as if a retry had skipped a replica; the
 baseline has no retry to compare it with. In the other, the request failed once under errors in two of its three attempts. Why those attempts failed is not known.
 
-**Test.** `PassEvidenceIT.theCrashOfAReplicaThatOnlyAStrayFailoverCalledPasses`.
+**Test.** `PassEvidenceIT.theCrashOfAReplicaThatOnlyAStrayFailoverCalledPasses`. `theCrashOfAReplicaThatARetryCalledOnlyOnceIsNotFlaky` is expected to fail.
 
 **Cost.** Like the fault of a stray retry, the crash of such a replica passes without having fired.

@@ -344,6 +344,21 @@ class PassEvidenceIT extends CampaignTestBase {
     }
 
     @Test
+    @ExpectedFailure(isIntermittent = true)
+    void theCrashOfAReplicaThatARetryCalledOnlyOnceIsNotFlaky() throws Exception {
+        String text = formatFile("skipped_replica", ONE_RUN)
+                .replace("late_window_ms: 2000", "late_window_ms: 0")
+                .replace(formatService("store", "leaf", 1), formatService("store", "leaf", 3));
+        try (TargetFactory factory = createFactory(text)) {
+            judgePlan(factory, "b", "error:store.get.item@1");
+
+            Judgement judgement = judgePlan(factory, "b", "error:store.get.item@1", "crash:store.2");
+
+            assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+        }
+    }
+
+    @Test
     void theCrashOfAReplicaThatOnlyAStrayFailoverCalledPasses() throws Exception {
         String text = formatFile("stray_failover", ONE_RUN)
                 .replace("late_window_ms: 2000", "late_window_ms: 0")

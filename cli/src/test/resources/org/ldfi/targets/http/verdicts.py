@@ -201,6 +201,18 @@ def serve_pinned_plan(request: Request) -> int:
     return 500 if index == len(STORE_URLS) - 1 else 200
 
 
+def serve_skipped_replica(request: Request) -> int:
+    """Tries the replicas in order. The very first retry fails before it reaches its proxy."""
+    marker_path = Path(os.environ["COUNT_FILE"]).with_suffix(".skipped")
+    for index, url in enumerate(STORE_URLS):
+        if index == 1 and not marker_path.exists():
+            marker_path.touch()
+            continue
+        with suppress(OSError):
+            return call(url + "/item", request.context)
+    return 500
+
+
 def serve_stray_failover(request: Request) -> int:
     """After the first failed call to the backup, it once skips the first replica, as after a timeout in connecting."""
     marker_path = Path(os.environ["COUNT_FILE"]).with_suffix(".skipped")
