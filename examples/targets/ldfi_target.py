@@ -17,20 +17,28 @@ STANDARD_ROOTS = [
     for name in ("stdlib", "platstdlib")
 ]
 OPENED_PATHS: list[str] = []
+CREATED_PATHS: list[str] = []
 
 
 def record_open(event: str, arguments: tuple[Any, ...]) -> None:
     """An audit hook. The `arguments` of the event "open" are a path or descriptor, a mode and flags."""
-    if event == "open" and not isinstance(arguments[0], int) and not arguments[2] & os.O_WRONLY:
-        OPENED_PATHS.append(str(Path(os.fsdecode(arguments[0])).absolute()))
+    if event not in ("open", "os.mkdir") or isinstance(arguments[0], int):
+        return
+    path = str(Path(os.fsdecode(arguments[0])).absolute())
+    if event == "os.mkdir" or arguments[2] & os.O_CREAT:
+        CREATED_PATHS.append(path)
+    if event == "open" and not arguments[2] & os.O_WRONLY:
+        OPENED_PATHS.append(path)
 
 
 sys.addaudithook(record_open)
 
 
 def write_answer(answer: dict[str, Any]) -> None:
-    """Prints `answer` with the files that were opened for reading since the previous one."""
-    paths = sorted({path for path in OPENED_PATHS if path.isprintable() and not path.endswith(".pyc")})
+    """Prints `answer` with the files that were opened for reading since the previous one, except temporary ones."""
+    read_paths = set(OPENED_PATHS) - {path for path in CREATED_PATHS if not os.access(path, os.F_OK)}
+    paths = sorted(path for path in read_paths if path.isprintable() and not path.endswith(".pyc"))
+    CREATED_PATHS.clear()
     OPENED_PATHS.clear()
     print(json.dumps({**answer, "read_files": paths} if paths else answer), flush=True)
 

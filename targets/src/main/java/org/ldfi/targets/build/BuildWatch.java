@@ -130,8 +130,8 @@ public final class BuildWatch {
         Map<String, String> newChecksums = paths.stream()
                 .distinct()
                 .filter(name -> !readChecksums.containsKey(name)
-                        && (!new File(name).exists()
-                                || (NamedPaths.isPossibleInput(name, new File(name)) && isInput(Path.of(name)))))
+                        && NamedPaths.isPossibleInputName(name)
+                        && (!new File(name).exists() || isInput(Path.of(name))))
                 .collect(Collectors.toMap(name -> name, BuildWatch::computeChecksum));
         if (!newChecksums.isEmpty()) {
             Map<String, String> checksums = new TreeMap<>(readChecksums);

@@ -45,7 +45,11 @@ final class NamedPaths {
     }
 
     static boolean isPossibleInput(String name, File file) {
-        return !name.endsWith(".log") && !KERNEL_PATH.matcher(name).matches() && file.exists();
+        return isPossibleInputName(name) && file.exists();
+    }
+
+    static boolean isPossibleInputName(String name) {
+        return !name.endsWith(".log") && !KERNEL_PATH.matcher(name).matches();
     }
 
     /** A {@code cd} may be in a subshell, so a word is resolved against every earlier directory. */

@@ -183,6 +183,31 @@ class BuildWatchTest {
         watch.setReadListener(checksums -> assertThat(checksums).containsKey(path));
     }
 
+    @Test
+    void anAbsentLogIsNotPinned() {
+        BuildWatch watch = createWatch("run");
+
+        watch.recordReadFiles(List.of(directory.resolve("errors.log").toString()));
+
+        watch.setReadListener(checksums -> assertThat(checksums).isEmpty());
+    }
+
+    @Test
+    void thePythonLibraryReportsNoTemporaryFile() throws Exception {
+        Path optionalFile = directory.resolve("optional.txt");
+        ProcessBuilder builder = new ProcessBuilder("python3", "-B", "-c", """
+                import contextlib, sys, tempfile, ldfi_target
+                with tempfile.TemporaryDirectory() as name, contextlib.suppress(FileNotFoundError):
+                    open(name + "/state", "a+").close()
+                    open(sys.argv[1])
+                ldfi_target.write_answer({})
+                """, optionalFile.toString());
+        builder.environment().put("PYTHONPATH", "examples/targets");
+
+        assertThat(builder.redirectErrorStream(true).start().inputReader().lines())
+                .containsExactly("{\"read_files\": [\"" + optionalFile + "\"]}");
+    }
+
     private BuildWatch createWatch(String command) {
         return new BuildWatch(List.of(new ShellCommand(command, directory)), List.of(), List.of());
     }

@@ -6,6 +6,7 @@ import static org.ldfi.targets.http.proxy.CommandNamesTest.formatResp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 
 class TableNamesTest {
     @ParameterizedTest
@@ -26,6 +27,13 @@ class TableNamesTest {
     void keyCountsOnlyWithAPrefix() {
         assertThat(readTable("get", formatResp("GET", "cart:ann"))).isEqualTo("cart");
         assertThat(readTable("get", formatResp("GET", "ann"))).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure
+    void keysThatStartWithAUserNameHaveOneTable() {
+        assertThat(readTable("get", formatResp("GET", "alice:cart")))
+                .isEqualTo(readTable("get", formatResp("GET", "bob:cart")));
     }
 
     @Test
