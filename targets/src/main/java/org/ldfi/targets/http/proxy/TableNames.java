@@ -15,6 +15,9 @@ final class TableNames {
             Pattern.compile(".*\\.tcp\\.(?:select|insert|update|delete|merge|replace|with|prepare|execute|fetch)");
     private static final Pattern SQL_LITERAL_OR_COMMENT =
             Pattern.compile("(?s)'(?:[^'\\\\]++|\\\\.)*+'?|/\\*.*?(?:\\*/|$)|--[^\n]*+");
+    /** The expressions of standard SQL in which {@code FROM} precedes an operand. */
+    private static final Pattern SQL_OPERAND_PREFIX =
+            Pattern.compile("(?i)\\b(?:(?:extract|substring|trim|overlay)\\s*+\\([^()]*?|distinct\\s++)\\bfrom\\b");
     /** The first table of a statement, without its schema, which may be that of a tenant. */
     private static final Pattern SQL_TABLE =
             Pattern.compile("(?i)\\b(?:from|into|update)\\s+(?:[\\w\"`-]++\\.)*+[\"`]?(\\w+)");
@@ -40,7 +43,7 @@ final class TableNames {
     private static String readSqlTable(String sample) {
         String statement =
                 SQL_LITERAL_OR_COMMENT.matcher(sample.split("\0", 2)[0]).replaceAll("?");
-        Matcher table = SQL_TABLE.matcher(statement);
+        Matcher table = SQL_TABLE.matcher(SQL_OPERAND_PREFIX.matcher(statement).replaceAll("?"));
         return table.find() ? table.group(1) : "";
     }
 }

@@ -16,6 +16,8 @@ class TableNamesTest {
             select  | SELECT 'it\\'s from ann'                               | ^^
             insert  | insert into `events_2027`(id) values (1)               | events__
             execute | UPDATE stock SET n = n - 1 FROM orders                 | stock
+            select  | SELECT EXTRACT(EPOCH FROM created_at) FROM orders      | orders
+            select  | SELECT a IS DISTINCT FROM b FROM orders                | orders
             get     | get cart:17                                            | cart
             set     | set note 0 0 8 from ann                                | ^^
             """)
