@@ -252,6 +252,61 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
+    void aMaskOfAPaddedQueryValueSparesAConstantPath() throws Exception {
+        assertConstantPathKeepsItsName("a/items?cursor=b2Zm%d==");
+    }
+
+    @Test
+    @ExpectedFailure
+    void aMaskOfAPathSegmentSparesAConstantPath() throws Exception {
+        assertConstantPathKeepsItsName("a/items/%d");
+    }
+
+    @Test
+    void aFaultWithTheFormerMaskOfAPaddedQueryValueReplays() throws Exception {
+        AtomicInteger callCount = new AtomicInteger();
+        services.addService(
+                "entry",
+                "",
+                call -> services.forwardCall(call, "a/items?cursor=b2Zm" + callCount.incrementAndGet() + "==&limit=5"));
+        services.addService("a", "", call -> 200);
+
+        assertThat(judgeFaults(createFactory(), "error:a.post.items._.limit=5@1"))
+                .isEqualTo(Outcome.VIOLATION);
+    }
+
+    private void assertConstantPathKeepsItsName(String targetFormat) throws Exception {
+        AtomicInteger callCount = new AtomicInteger(10);
+        services.addService("entry", "", call -> {
+            services.forwardCall(call, targetFormat.formatted(callCount.incrementAndGet()));
+            return services.forwardCall(call, "a/items/featured");
+        });
+        services.addService("a", "", call -> 200);
+
+        assertThat(listErrorFaults(runExperiment(createFactory())))
+                .hasSize(2)
+                .contains("error:a.post.items.featured@1");
+    }
+
+    @Test
+    void aQueryValueWithVaryingPaddingIsMasked() throws Exception {
+        AtomicInteger callCount = new AtomicInteger();
+        services.addService("entry", "", call -> {
+            int callNumber = callCount.incrementAndGet();
+            return services.forwardCall(call, "a/items?cursor=b2Zm" + callNumber + "=".repeat(callNumber % 2));
+        });
+        services.addService("a", "", call -> 200);
+        TargetFactory factory = createFactory();
+
+        List<String> faults = listErrorFaults(runExperiment(factory));
+
+        assertThat(faults).containsExactly("error:a.post.items.cursor=_@1");
+        for (int index = 0; index < 4; index++) {
+            assertThat(judgeFaults(factory, faults.get(0))).isEqualTo(Outcome.VIOLATION);
+        }
+    }
+
+    @Test
     @ExpectedFailure
     void theNameOfACallDoesNotConfirmAGuessOfItsCredential() throws Exception {
         services.addService("entry", "", call -> services.forwardCall(call, "a/x?cvv=123"));

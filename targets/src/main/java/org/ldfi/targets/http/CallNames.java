@@ -199,9 +199,10 @@ final class CallNames {
         String maskedOtherName = applyMasks(otherName);
         Set<String> callNames =
                 callsByRun.stream().flatMap(List::stream).map(Call::callName).collect(Collectors.toSet());
-        for (String name : callNames) {
-            if (CredentialDigests.matchesPlainName(name, otherName)) {
-                return List.of(name);
+        for (Call call : callsByRun.stream().flatMap(List::stream).toList()) {
+            if (CredentialDigests.matchesPlainName(call.callName(), otherName)
+                    || NameTemplates.formatFormerName(call).equals(otherName)) {
+                return List.of(call.callName());
             }
         }
         return Stream.concat(callNames.stream(), publishedNames.stream().map(this::applyMasks))

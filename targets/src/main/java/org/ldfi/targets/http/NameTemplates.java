@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and matches templates: the segments of a call's name, with a mask for each value that varies. */
@@ -10,6 +11,10 @@ final class NameTemplates {
     private static final Pattern SEGMENT_SEPARATOR = Pattern.compile("\\.");
     /** A path segment that may be generated. Plain short words that differ are different endpoints. */
     private static final Pattern GENERATED_SEGMENT = Pattern.compile("(?!-replica)(.*[0-9].*|.{6,})");
+    /** A segment that has no {@code =} but Base64 padding is no parameter. */
+    private static final Pattern KEYLESS_SEGMENT = Pattern.compile("[^=]*+=*");
+    /** A query parameter whose value ends with Base64 padding. Group 1 is its key. */
+    private static final Pattern PADDED_PARAMETER = Pattern.compile("[?&]([^=&]*+=)[^&]*=(?=&|$)");
     /** The name of a plain TCP command or a WebSocket message, which has no generated part. */
     static final Pattern COMMAND_NAME = Pattern.compile("[^.]+\\.[0-9]+\\.(tcp|ws|http).*");
 
@@ -78,9 +83,19 @@ final class NameTemplates {
 
     /** Returns the start of a query parameter's segment, with its {@code =}, or an empty string for a path segment. */
     static String getKey(String segment) {
-        int length = segment.indexOf('=') + 1;
-        // Base64 ends with its padding, and is no parameter.
-        return segment.endsWith("=") ? "" : segment.substring(0, length);
+        return KEYLESS_SEGMENT.matcher(segment).matches() ? "" : segment.substring(0, segment.indexOf('=') + 1);
+    }
+
+    /** Returns the name that a release before 0.4.0 stored for {@code call}, in which the mask of a padded value has no key. */
+    static String formatFormerName(Call call) {
+        List<String> masks = PADDED_PARAMETER
+                .matcher(call.request().split(" ", 2)[0])
+                .results()
+                .map(parameter -> ServiceNaming.maskUnsafeCharacters(parameter.group(1)) + VaryingText.MASK)
+                .toList();
+        return splitName(call.callName()).stream()
+                .map(segment -> masks.contains(segment) ? VaryingText.MASK : segment)
+                .collect(Collectors.joining("."));
     }
 
     static List<String> splitName(String name) {
