@@ -50,6 +50,15 @@ final class BuildPin {
                 FORMAT_VERSION, version, version == null ? Map.of() : watch.computeAllChecksums(), Map.of());
     }
 
+    /** A target that gave no answer shows no change of its build, so a search that it may resume must not be discarded. */
+    static void checkNoVersionPinned(Path stateDirectory) {
+        Content pinned = readContent(stateDirectory.resolve(PIN_FILE));
+        if (pinned != null && pinned.targetVersion() != null) {
+            throw new IncompleteException("the campaign resumes only after the target has reported its version;"
+                    + " repeat the command, or choose another --output");
+        }
+    }
+
     /** Moves the results of {@code writer} aside unless they may be reused. A verdict on other services is refused. */
     void prepareDirectory(CampaignDirectoryWriter writer, Path stateDirectory, PrintWriter err) {
         CampaignDirectory directory = writer.getDirectory();
@@ -81,6 +90,15 @@ final class BuildPin {
                 stateDirectory, new Content(FORMAT_VERSION, content.targetVersion(), content.checksums(), checksums)));
     }
 
+    /** Returns null if {@code pinFile} is missing or malformed. */
+    private static @Nullable Content readContent(Path pinFile) {
+        try {
+            return JsonMapper.shared().readValue(pinFile, Content.class);
+        } catch (JacksonException e) {
+            return null;
+        }
+    }
+
     private static void writeContent(Path stateDirectory, Content content) {
         try {
             SyncedFiles.writeFile(
@@ -104,12 +122,7 @@ final class BuildPin {
         if (!Files.exists(pinFile)) {
             return "the earlier results are from a cluster or from another release of ldfi";
         }
-        Content pinned;
-        try {
-            pinned = JsonMapper.shared().readValue(pinFile, Content.class);
-        } catch (JacksonException e) {
-            pinned = null;
-        }
+        Content pinned = readContent(pinFile);
         if (pinned == null
                 || pinned.checksums() == null
                 || pinned.readChecksums() == null

@@ -85,7 +85,10 @@ public final class Main {
             return ExitCode.INCOMPLETE;
         }
         if (failure instanceof TargetException) {
-            err.println("ldfi: the target gave no usable answer: " + failure.getMessage());
+            // A signal stops the target, and decides the exit code.
+            if (!InterruptNotice.isShuttingDown()) {
+                err.println("ldfi: the target gave no usable answer: " + failure.getMessage());
+            }
             return ExitCode.INCOMPLETE;
         }
         if (Stream.iterate(failure, Objects::nonNull, Throwable::getCause)

@@ -88,6 +88,9 @@ final class RunCommand extends Subcommand {
 
                 Path stateDirectory = directory.getPath().resolve(CampaignDirectory.STATE_DIRECTORY);
                 CampaignSize probe = submission.probe();
+                if (probe == null && spec.runsCommands() && !hasCompleteResult(directory)) {
+                    BuildPin.checkNoVersionPinned(stateDirectory);
+                }
                 String version = probe == null ? null : probe.evidence().version();
                 submissionOptions.checkVersion(version);
                 Optional<BuildPin> pin = factory.getBuildWatch().map(watch -> new BuildPin(spec, watch, version));

@@ -202,6 +202,9 @@ final class SubmissionOptions {
             }
             return size;
         } catch (TargetException e) {
+            if (InterruptNotice.isShuttingDown()) {
+                throw new IncompleteException("a signal has stopped the target");
+            }
             // The campaign repeats the run, and stalls with the cause if the target keeps failing.
             err.println("The target gave no usable answer to a run with no faults: " + e.getMessage());
             return null;

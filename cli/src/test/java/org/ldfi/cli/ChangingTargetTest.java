@@ -132,6 +132,21 @@ class ChangingTargetTest {
         assertThat(runCampaign(CORRECT_COMMAND).err()).contains("Starting the search again", expectedMessage);
     }
 
+    @Test
+    void aFirstRunWithoutAnAnswerLeavesTheCampaignResumable() throws IOException {
+        Path outageMarker = directory.resolve("outage");
+        String command = "test ! -d " + outageMarker + " && " + CORRECT_COMMAND;
+        runCampaign(command, "--max-experiments=1").assertExitCode(ExitCode.INCOMPLETE);
+
+        Files.createDirectory(outageMarker);
+        CommandResult failedResume = runCampaign(command);
+        Files.delete(outageMarker);
+
+        assertThat(directory.resolve("output/earlier-1")).doesNotExist();
+        assertThat(failedResume.assertExitCode(ExitCode.INCOMPLETE).err()).contains("no usable answer");
+        assertThat(runCampaign(command).assertExitCode(ExitCode.OK).err()).contains("Resuming");
+    }
+
     private void assertResumesUntilChange(String command, Path file) throws IOException {
         runCampaign(command, "--max-experiments=1").assertExitCode(ExitCode.INCOMPLETE);
         assertThat(runCampaign(command, "--max-experiments=2")

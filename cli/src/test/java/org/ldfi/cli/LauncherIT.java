@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.StoreJson;
 import tools.jackson.databind.JsonNode;
@@ -116,6 +118,24 @@ class LauncherIT {
 
         assertThat(process.waitFor()).as(Files.readString(log)).isEqualTo(143);
         assertThat(log).content().doesNotContain("ldfi: ", "Exception");
+    }
+
+    /** The service ignores SIGTERM and never listens, so the signal arrives during its readiness check. */
+    @ParameterizedTest
+    @ValueSource(strings = {"run", "inject"})
+    void signalBeforeTheServicesListenIsNoFailureOfTheTarget(String command) throws Exception {
+        Path file = Files.writeString(
+                Files.createDirectory(directory.resolve("system")).resolve("services.yaml"), """
+                version: 1
+                request: {service: front, path: /}
+                services:
+                  front: {start: 'trap "" TERM; kill $LDFI_PID; exec sleep 600'}
+                """);
+
+        CommandResult result = Shell.createInCheckout(directory)
+                .runCommand("export LDFI_PID=$$; exec ldfi " + command + " --services " + file);
+
+        assertThat(result.assertExitCode(143).err()).doesNotContain("no usable answer", "ldfi: ", "Exception");
     }
 
     @Test
