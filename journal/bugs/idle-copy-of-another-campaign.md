@@ -7,7 +7,7 @@
 - **Test.** `SharedStateIT.anIdleCampaignStopsItsServicesForTheTurnOfAnother`.
 - **Cost.** A start for each change of turn.
 - **On a cluster.** The leader gave turns to the machines within each campaign. It now does so for all campaigns on one registered target
-  (`ReportAcceptanceTest.campaignsOnOneTargetWithSharedStateNeverRunOnTwoMachinesAtOnce`).
+  (`MachineTurnsTest.campaignsOnOneTargetWithSharedStateNeverRunOnTwoMachinesAtOnce`).
 - **Open.** Embedded campaigns on different machines have no channel between them, and nothing shows that two directories or registrations name one database. One turn for
   all targets with a `reset` command would make unrelated systems wait for each other, so it was not built. The leader also cannot stop the services of a paused
   worker on another machine. `SharedStateIT.campaignsOnDifferentMachinesTakeTurns` is the expected failure.

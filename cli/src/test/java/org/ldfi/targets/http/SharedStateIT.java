@@ -2,14 +2,20 @@ package org.ldfi.targets.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -49,6 +55,54 @@ class SharedStateIT extends CampaignTestBase {
                             .run(new Experiment(1, Request.EMPTY, faults))
                             .passed())
                     .isNotEqualTo(true);
+        }
+    }
+
+    /** A restart of the search interrupts the experiment, here in its window for late work or in a {@code stop} command. */
+    @ParameterizedTest
+    @ValueSource(strings = {"watching", "stopping"})
+    void anInterruptedExperimentOfAWorkerEndsAfterItsServicesHaveStopped(String markerName) throws Exception {
+        String commands = """
+                repeats: 1
+                reset: 'touch %s/running'
+                stop: 'cd %1$s; test -e running || exit 0; touch stopping; sleep 0.5; rm running stopping'
+                expect: {command: 'cd %1$s; echo >> $LDFI_RUN_ID; test $(wc -l < $LDFI_RUN_ID) != 3 || { trap "" TERM; touch watching; sleep 0.5; }'}
+                """.formatted(directory);
+        String text = Files.readString(writeServices(formatVerdictService("front", "untraced_fallback --fixed")
+                + formatService("store", "leaf", 1)
+                + commands));
+        try (TargetFactory factory =
+                createFactory(text.replace("late_window_ms: 2000", "late_window_ms: 4000"), "system")) {
+            factory.joinCampaign(new FakeCampaignLog());
+            FutureTask<Evidence> experiment = new FutureTask<>(() -> runRequest(factory));
+            Thread thread = new Thread(experiment);
+            thread.start();
+            Awaitility.await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(directory.resolve(markerName)));
+
+            thread.interrupt();
+
+            assertThatThrownBy(experiment::get).hasCauseInstanceOf(TargetException.class);
+            assertThat(directory.resolve("running")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aNewProcessKeepsToOneCopyAfterAnotherHasLoggedInterference() throws Exception {
+        Path file = writeServices(formatVerdictService("front", "untraced_fallback --fixed")
+                + formatService("store", "leaf", 1) + "repeats: 1");
+        String text = Files.readString(file).replace("late_window_ms: 2000", "late_window_ms: 0");
+        FakeCampaignLog log = new FakeCampaignLog();
+        DiscoveryChannel otherProcess = new DiscoveryChannel();
+        otherProcess.buildId = "";
+        otherProcess.joinCampaign(log);
+        otherProcess.publishDiscovery(new Discovery.SingleCopy());
+        try (TestBed bed = new TestBed(ServicesReader.parse(text, "services.yaml", file.getParent()))) {
+            bed.discoveries.joinCampaign(log);
+
+            new HttpTarget(bed).run(new Experiment(1, Request.EMPTY, FaultSet.EMPTY));
+
+            assertThat(bed.pool.countUsableCopies()).isEqualTo(1);
+            assertThat(bed.pool.listCopies()).noneMatch(SystemCopy::isHealthy);
         }
     }
 

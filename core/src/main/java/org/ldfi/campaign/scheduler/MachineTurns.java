@@ -8,7 +8,7 @@ import org.ldfi.solver.Task;
 
 /** Lets one machine at a time run a target that may share state between machines, for all its campaigns among {@code queues}. */
 record MachineTurns(Collection<CampaignQueue> queues, SessionTable sessions, RetryPolicy retries) {
-    /** Returns whether another machine is running the target of {@code queue} or, being silent, may be. */
+    /** Returns whether another machine is running or stopping the target of {@code queue} or, being silent, may be. */
     boolean awaitsOtherMachine(Session session, CampaignQueue queue) {
         List<CampaignQueue> targetQueues = listQueuesWithTurns(queue);
         return !targetQueues.isEmpty()
@@ -16,7 +16,8 @@ record MachineTurns(Collection<CampaignQueue> queues, SessionTable sessions, Ret
                                 .anyMatch(member -> isOtherMachine(member, session) && !sessions.isLiveWorker(member))
                         || sessions.getSessions().stream()
                                 .anyMatch(other -> isOtherMachine(other.identity, session)
-                                        && targetQueues.stream().anyMatch(other::holdsExperiment)));
+                                        && (other.activeTargetNames.contains(getTargetName(queue))
+                                                || targetQueues.stream().anyMatch(other::holdsExperiment))));
     }
 
     /**
@@ -40,15 +41,18 @@ record MachineTurns(Collection<CampaignQueue> queues, SessionTable sessions, Ret
         return !worker.getMachine().equals(session.identity.getMachine());
     }
 
+    private static String getTargetName(CampaignQueue queue) {
+        return queue.campaign.getDefinition().getTarget().getName();
+    }
+
     /** Returns the queues with the target of {@code queue}, or none if its machines need no turns. */
     private List<CampaignQueue> listQueuesWithTurns(CampaignQueue queue) {
         if (!queue.campaign.needsTargetChecks()) {
             return List.of();
         }
-        String targetName = queue.campaign.getDefinition().getTarget().getName();
         List<CampaignQueue> targetQueues = queues.stream()
                 .filter(other -> other.campaign.needsTargetChecks()
-                        && other.campaign.getDefinition().getTarget().getName().equals(targetName))
+                        && getTargetName(other).equals(getTargetName(queue)))
                 .toList();
         return targetQueues.stream()
                         .anyMatch(other -> other.campaign.getDiscoveries().needsOneMachine())

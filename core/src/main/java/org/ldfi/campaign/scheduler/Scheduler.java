@@ -88,6 +88,8 @@ final class Scheduler {
         CompletableFuture<PollReply> reply = new CompletableFuture<>();
         session.reply = reply;
         session.poll = request;
+        session.activeTargetNames.clear();
+        session.activeTargetNames.addAll(request.getActiveTargetNamesList());
         session.lastActivityMs = term.getTimeMs();
         boolean isNew = !session.live;
         reconcileLeases(session);

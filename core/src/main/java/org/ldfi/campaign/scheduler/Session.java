@@ -3,9 +3,11 @@ package org.ldfi.campaign.scheduler;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ final class Session {
     final WorkerIdentity identity;
     /** The leases that the next reply grants. */
     final List<TaskEntry> grantedEntries = new ArrayList<>();
+    /** The deployed targets that the worker may be running: those that its last poll names, and those of later leases. */
+    final Set<String> activeTargetNames = new HashSet<>();
 
     PollRequest poll = PollRequest.getDefaultInstance();
 
@@ -180,6 +184,9 @@ final class Session {
                 queue.isBatchable(entry.task),
                 queue.isWaiting(entry.task));
         leases.put(toKey(entry), lease);
+        if (queue.campaign.needsTargetChecks()) {
+            activeTargetNames.add(queue.campaign.getDefinition().getTarget().getName());
+        }
         entry.lastLeaseMs = nowMs;
         entry.lastHolder = identity;
         queue.chargeTime(lease.costUs());

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.proto.FailureKind;
@@ -48,6 +49,11 @@ final class Slots {
     /** Returns whether a slot will soon be idle unless the leader sends more tasks. */
     boolean needsTasks() {
         return queue.isEmpty();
+    }
+
+    /** Streams the campaign of each started task, even if that campaign has been unloaded. */
+    Stream<LoadedCampaign> streamRunningCampaigns() {
+        return startedAttempts.stream().map(attempt -> attempt.campaign);
     }
 
     /** Drops the tasks among {@code taskIds} that have not started, and interrupts the solver jobs that have. */

@@ -2,15 +2,19 @@ package org.ldfi.campaign.worker;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.proto.CampaignUpdate;
+import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.HeldCampaign;
 import org.ldfi.campaign.proto.LeaveRequest;
@@ -53,6 +57,9 @@ public final class Worker {
     private final MemoryGovernor memory;
     private final StallMeter stalls;
     private final Map<Long, LoadedCampaign> campaignsById = new LinkedHashMap<>();
+    /** Has one element for each call of {@link #stopTargets} that is in progress. */
+    private final List<LoadedCampaign> stoppingCampaigns = new ArrayList<>();
+
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private PollReply lastReply = PollReply.getDefaultInstance();
     private long pollSequence;
@@ -192,12 +199,26 @@ public final class Worker {
                 .setIsShortOfMemory(memory.isShortOfMemory())
                 .setMaxHeapMib(memory.getMaxHeapMib())
                 .setBarrier(lastReply.getBarrier())
+                .addAllActiveTargetNames(listActiveTargetNames())
                 .putAllLabels(options.labels());
         if (lastReply.hasPosition()) {
             request.setPosition(lastReply.getPosition());
         }
         heldById.values().forEach(request::addCampaigns);
         return request.build();
+    }
+
+    private List<String> listActiveTargetNames() {
+        return Stream.of(
+                        campaignsById.values().stream().filter(campaign -> !campaign.taskIds.isEmpty()),
+                        slots.streamRunningCampaigns(),
+                        stoppingCampaigns.stream())
+                .flatMap(Function.identity())
+                .flatMap(campaign -> Stream.ofNullable(campaign.definition))
+                .filter(definition -> !definition.getTarget().getIsSelfContained())
+                .map(definition -> definition.getTarget().getName())
+                .distinct()
+                .toList();
     }
 
     private void onPollReply(PollReply reply) {
@@ -271,6 +292,10 @@ public final class Worker {
             LongSet revokedIds = new LongOpenHashSet(update.getRevokedTaskIdsList());
             campaign.revokeLeases(revokedIds);
             slots.revokeTasks(campaign, revokedIds);
+        }
+        if (campaign.targets != null && update.getDiscoveriesList().stream().anyMatch(Discovery::getNeedsOneMachine)) {
+            // Idle copies of the services would keep running during the turns of other machines.
+            stopTargets(campaign, campaign.targets::discardFactory);
         }
         campaign.applyUpdate(update);
         advanceCampaign(campaign);
@@ -383,7 +408,19 @@ public final class Worker {
         campaign.cancelDownloads();
         slots.dropCampaign(campaign);
         if (campaign.targets != null) {
-            executor.execute(campaign.targets::close);
+            stopTargets(campaign, campaign.targets::close);
         }
+    }
+
+    /** Runs {@code stopAction} on the executor. Until it ends, polls name the target of {@code campaign} as active. */
+    private void stopTargets(LoadedCampaign campaign, Runnable stopAction) {
+        stoppingCampaigns.add(campaign);
+        executor.execute(() -> {
+            try {
+                stopAction.run();
+            } finally {
+                loop.execute(() -> stoppingCampaigns.remove(campaign));
+            }
+        });
     }
 }

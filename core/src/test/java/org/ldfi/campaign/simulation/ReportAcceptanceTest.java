@@ -3,19 +3,14 @@ package org.ldfi.campaign.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
@@ -23,15 +18,11 @@ import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.FailureKind;
-import org.ldfi.campaign.proto.LogEntry;
-import org.ldfi.campaign.proto.LogPosition;
 import org.ldfi.campaign.proto.MembershipRequest;
-import org.ldfi.campaign.proto.ReportRequest;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.proto.WorkerIdentity;
-import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.state.Discoveries;
 import org.ldfi.campaign.state.FailureWitnesses;
 import org.ldfi.campaign.state.TargetChecks;
@@ -43,7 +34,6 @@ import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
-import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
@@ -52,12 +42,7 @@ import org.ldfi.solver.proto.RunNotesMessage;
 import org.ldfi.solver.proto.TaskMessage;
 
 /** Which reports may decide or retract the verdict on a target that is deployed on the workers' machines. */
-class ReportAcceptanceTest {
-    private static final long TIMEOUT_MS = 60_000;
-    private static final String TOLERATED_FAULT = "crash:ratings.0";
-
-    private final SimulatedCluster cluster = SimulatedCluster.start(2, CoordinatorOptions.DEFAULT);
-
+class ReportAcceptanceTest extends DeployedTargetTestBase {
     @Test
     void aLateFailureOfAMemberRetractsTheVerdict() {
         awaitPass(definePassingCampaign());
@@ -107,102 +92,6 @@ class ReportAcceptanceTest {
         sendDiscovery("", true);
 
         assertThat(cluster.getCampaign(id).getSearch()).isSameAs(search);
-    }
-
-    /** The worker is silent after both pauses, and evicted only after the second. */
-    @ParameterizedTest
-    @ValueSource(longs = {3_800, 12_000})
-    void aPausedWorkerNeverSharesItsTurnWithAnotherMachine(long pauseMs) {
-        long id = submitCampaignWithSharedState(definePassingCampaign());
-        List<SimulatedTarget.Run> runs = cluster.getTarget("example").runs;
-
-        cluster.getWorker(runs.get(runs.size() - 1).host()).getProcess().pause(pauseMs);
-        cluster.simulator.runFor(pauseMs + 3_000);
-
-        assertThat(cluster.getStatus(id).getLeasedTaskCount()).isEqualTo(1);
-    }
-
-    @Test
-    void campaignsOnOneTargetWithSharedStateNeverRunOnTwoMachinesAtOnce() {
-        long firstId = submitCampaignWithSharedState(definePassingCampaign());
-        long secondId = cluster.submit(
-                definePassingCampaign().setSubmissionKey("second").setExperimentDelayMs(30_000));
-        Map<String, Long> endTimesMsByHost = new HashMap<>();
-        List<Experiment> overlappingExperiments = new ArrayList<>();
-        cluster.getTarget("example").behaviour = (run, evidence) -> {
-            long nowMs = cluster.simulator.getTimeMs();
-            endTimesMsByHost.put(run.host(), nowMs);
-            if (Collections.max(endTimesMsByHost.values()) > nowMs) {
-                overlappingExperiments.add(run.experiment());
-            }
-            // Control runs have no delay.
-            endTimesMsByHost.put(run.host(), nowMs + (run.experiment().faults().size() > 0 ? 30_000 : 0));
-            return evidence;
-        };
-
-        assertThat(List.of(firstId, secondId))
-                .map(id -> cluster.awaitEnd(id, 10 * TIMEOUT_MS).getVerdict())
-                .containsOnly(Verdict.VERDICT_NO_BUG);
-        assertThat(endTimesMsByHost).hasSize(2);
-        assertThat(overlappingExperiments).isEmpty();
-    }
-
-    @Test
-    void theMachineWithTheTurnYieldsItForTheConfirmationOfItsFailure() {
-        CampaignDefinition.Builder definition = definePassingCampaign();
-        definition.getSearchOptionsBuilder().clearInclude();
-        List<String> faultedHosts = new ArrayList<>();
-        cluster.getTarget("example").behaviour = (run, evidence) -> {
-            if (run.experiment().faults().size() == 0) {
-                return evidence;
-            }
-            faultedHosts.add(run.host());
-            return Breakage.VIOLATION.answer(evidence);
-        };
-        submitCampaignWithSharedState(definition);
-        cluster.simulator.runUntil(() -> !faultedHosts.isEmpty(), 10 * TIMEOUT_MS);
-        // The experiments of two workers overlap, so their machine is never idle.
-        cluster.simulator.runFor(15_000);
-        cluster.addWorker(1).machine = cluster.getWorker(faultedHosts.get(0)).machine;
-        cluster.getWorker("worker-2").restart();
-
-        cluster.simulator.runUntil(() -> faultedHosts.size() >= 8, 10 * TIMEOUT_MS);
-
-        assertThat(faultedHosts.stream()
-                        .map(host -> cluster.getWorker(host).machine)
-                        .distinct())
-                .hasSize(2);
-    }
-
-    /** The pause is too short to make the worker silent, and stands for the time in which its services stop. */
-    @Test
-    @ExpectedFailure
-    void aMachineKeepsTheTurnUntilItHasStoppedTheServicesOfACancelledCampaign() {
-        CampaignDefinition.Builder definition = definePassingCampaign();
-        long id = submitCampaignWithSharedState(definition);
-        cluster.submit(definition.setSubmissionKey("second"));
-        List<SimulatedTarget.Run> runs = cluster.getTarget("example").runs;
-        cluster.getWorker(runs.get(runs.size() - 1).host()).getProcess().pause(1_000);
-        runs.clear();
-
-        cluster.call(coordinator -> coordinator.cancelCampaign(
-                CancelRequest.newBuilder().setCampaignId(id).build()));
-        cluster.simulator.runFor(800);
-
-        assertThat(runs).isEmpty();
-    }
-
-    private long submitCampaignWithSharedState(CampaignDefinition.Builder definition) {
-        cluster.getWorker("worker-1").machine = "other";
-        cluster.getWorker("worker-1").restart();
-        cluster.simulator.runFor(1_000);
-        long id = cluster.submit(definition.setExperimentDelayMs(30_000));
-        sendReport(TaskReport.newBuilder()
-                .setCampaignId(id)
-                .setTaskId(Discoveries.TASK_ID)
-                .addDiscoveries(Discovery.newBuilder().setNeedsOneMachine(true)));
-        cluster.simulator.runFor(3_000);
-        return id;
     }
 
     /** Sends the failure of a counted pass, or else a discovery that invalidates all results. */
@@ -541,14 +430,6 @@ class ReportAcceptanceTest {
         awaitPass(definition);
     }
 
-    private CampaignDefinition.Builder definePassingCampaign() {
-        CampaignDefinition.Builder definition =
-                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN);
-        definition.getSearchOptionsBuilder().addInclude(TOLERATED_FAULT);
-        cluster.checker.comparesWithOracle = false;
-        return definition;
-    }
-
     private void deployVersion(CampaignDefinition.Builder definition, String version) {
         definition.getTargetBuilder().setVersion(version);
         cluster.getTarget("example").behaviour =
@@ -558,12 +439,6 @@ class ReportAcceptanceTest {
     private void awaitPass(CampaignDefinition.Builder definition) {
         assertThat(cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS).getVerdict())
                 .isEqualTo(Verdict.VERDICT_NO_BUG);
-    }
-
-    private List<LogEntry> listEntries() {
-        return cluster.consensus.committed.stream()
-                .map(entry -> SolverCodec.parseMessage(LogEntry.parser(), entry.data()))
-                .toList();
     }
 
     private TaskReport.Builder findCommittedReport(Predicate<TaskReport> predicate) {
@@ -582,18 +457,5 @@ class ReportAcceptanceTest {
                 .clearIsCompressed()
                 .setResult(
                         SolverCodec.encodeResult(SearchWorker.reduceTargetFailure(pass.getTaskId(), "no answer", 0)));
-    }
-
-    private Disposition sendReport(TaskReport.Builder report) {
-        List<LogEntry> entries = listEntries();
-        ReportRequest request = ReportRequest.newBuilder()
-                .setWorker(report.getFailure().getWorker().toBuilder()
-                        .setWorkerId("worker-0")
-                        .setSearchVersion(SearchVersion.CURRENT))
-                .setPosition(LogPosition.newBuilder()
-                        .setLeaderNonce(entries.get(entries.size() - 1).getLeaderNonce()))
-                .addReports(report)
-                .build();
-        return cluster.call(coordinator -> coordinator.reportResults(request)).getDispositions(0);
     }
 }

@@ -23,6 +23,7 @@ import org.ldfi.oracle.ExhaustiveSearch;
 final class SimulatedTarget {
     final List<Request> requests;
     final List<Run> runs = new ArrayList<>();
+    final List<String> closedFactoryHosts = new ArrayList<>();
     Behaviour behaviour = (run, evidence) -> evidence;
     /** Replaces each trace of a probe, given the host. While it is null, the target offers no probes. */
     ProbeBehaviour probeBehaviour;
@@ -58,13 +59,22 @@ final class SimulatedTarget {
     }
 
     TargetProvider.Factory createFactory(String host) {
-        boolean[] hasFailed = {false};
-        return () -> {
-            hasFailed[0] |= failsToStart;
-            if (hasFailed[0]) {
-                throw TargetException.ofInfrastructure("the port is already in use");
+        return new TargetProvider.Factory() {
+            private boolean hasFailed;
+
+            @Override
+            public Target openTarget() throws TargetException {
+                hasFailed |= failsToStart;
+                if (hasFailed) {
+                    throw TargetException.ofInfrastructure("the port is already in use");
+                }
+                return new Instance(host);
             }
-            return new Instance(host);
+
+            @Override
+            public void close() {
+                closedFactoryHosts.add(host);
+            }
         };
     }
 

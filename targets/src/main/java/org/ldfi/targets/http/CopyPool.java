@@ -149,7 +149,8 @@ final class CopyPool implements AutoCloseable {
         int affordableCount = budget.countAffordableCopies(copy, file);
         if (file.copyCount() != null) {
             copyLimit = Math.min(file.copyCount(), affordableCount);
-        } else if (outsideResources.isEmpty()
+        } else if (!isReduced
+                && outsideResources.isEmpty()
                 && directoryAtStart != null
                 && directoryAtStart.equals(DirectoryState.read(file.directory()).removeLogs())) {
             copyLimit = Math.min(MAX_COPY_COUNT, affordableCount);

@@ -19,6 +19,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -203,12 +205,32 @@ final class SystemProcesses implements AutoCloseable {
 
     private void stopAndClearSystem() throws IOException, InterruptedException {
         try {
-            runCommand("stop", needsStop ? file.commands().stop() : null);
+            if (needsStop && file.commands().stop() != null) {
+                runStopCommand();
+            }
         } finally {
             needsStop = false;
             stopProcesses(List.copyOf(processesByLabel.keySet()));
             SyncedFiles.deleteTree(scratchDirectory);
             Files.createDirectory(scratchDirectory);
+        }
+    }
+
+    /** An interrupt takes effect only after the command has ended, since a killed one leaves services running. */
+    private void runStopCommand() throws IOException, InterruptedException {
+        FutureTask<String> task =
+                new FutureTask<>(() -> runCommand("stop", file.commands().stop()));
+        closeInParallel(Stream.of(task));
+        try {
+            task.get();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RuntimeException cause) {
+                throw cause;
+            }
+            throw new IOException(e.getCause());
+        }
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
         }
     }
 

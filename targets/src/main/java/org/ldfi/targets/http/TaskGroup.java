@@ -7,12 +7,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /** Runs tasks side by side, on enough threads for all copies. A task may submit further tasks. */
 final class TaskGroup implements AutoCloseable {
+    /** Exceeds the time in which a {@code stop} command usually ends. */
+    private static final long TERMINATION_TIMEOUT_MS = 60_000;
+
     private final ExecutorService executor =
             Executors.newFixedThreadPool(CopyPool.MAX_COPY_COUNT, new DefaultThreadFactory("services-task", true));
     private final CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
@@ -54,8 +58,14 @@ final class TaskGroup implements AutoCloseable {
         }
     }
 
+    /** Interrupts the tasks and waits until they have released their copies, which the caller may have to stop. */
     @Override
     public void close() {
         executor.shutdownNow();
+        try {
+            executor.awaitTermination(TERMINATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }
