@@ -43,7 +43,7 @@ final class ByteStreamFaults extends ConnectionFaults {
     private final String deliveryName;
     private @Nullable ReplyFramer replyFramer;
 
-    /** How many replies precede that of the first awaiting attempt with a fault. They arrive. */
+    /** How many replies may precede that of the first awaiting attempt with a fault. They arrive. */
     private int earlierReplyCount;
     /** The run of the latest attempt. */
     private @Nullable Run attemptRun;
@@ -226,7 +226,9 @@ final class ByteStreamFaults extends ConnectionFaults {
                 return startIndex;
             }
             earlierReplyCount -= pendingCount - replies.getPendingReplyCount();
-            if (earlierReplyCount == 0 && replies.countsFirstMessage()) {
+            if (earlierReplyCount < 0 || (earlierReplyCount == 0 && replies.countsFirstMessage())) {
+                // This message answers no earlier command.
+                earlierReplyCount = 0;
                 bytes.readerIndex(startIndex);
             }
         }

@@ -2,6 +2,9 @@ package org.ldfi.targets.http.proxy;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,26 +22,35 @@ final class MysqlReplyFramer extends ReplyFramer {
     /** A packet of the login or of LOAD DATA LOCAL. */
     private static final Pattern NO_COMMAND = Pattern.compile("(?s)...[^\0]|\0{3}");
 
-    /** A packet at which the sequence numbers wrap, unless it may end a reply as OK, EOF, ERR or a column definition. */
-    private static final Pattern WRAPPING_ROW = Pattern.compile("(?s)...\0(?![\0\\xfe\\xff]|\3def)");
+    /** A packet of a result set at which the sequence numbers wrap, unless it may end a reply as EOF, ERR or a column definition. */
+    private static final Pattern WRAPPING_ROW = Pattern.compile("(?s)...\0(?![\\xfe\\xff]|\3def)");
+
+    private static final Pattern EOF_PACKET = Pattern.compile("(?s)\5\0\0.\\xfe");
+    /** ERR, or the OK that replaces both EOF packets under CLIENT_DEPRECATE_EOF. */
+    private static final Pattern RESULT_END = Pattern.compile("(?s)....[\\xfe\\xff]");
+
+    private static final char COM_STMT_FETCH = 0x1c;
 
     private final StringBuilder packet = new StringBuilder();
-    private int pendingReplyCount;
+    private final Queue<Character> pendingCommandCodes = new ArrayDeque<>();
+    /** The EOF packets that the current result set lacks: one after its columns and one after its rows. Only outside of it is a packet that starts with 0 an OK. */
+    private int remainingEofCount;
+
     private boolean followsWrappingRow;
 
     @Override
     void recordCallerMessage(String message) {
         if (ANSWERED_COMMAND.matcher(message).lookingAt()) {
-            pendingReplyCount++;
+            pendingCommandCodes.add(message.charAt(HEADER_BYTES));
         } else if (NO_COMMAND.matcher(message).lookingAt()) {
             // An earlier packet of the file may have resembled a command.
-            pendingReplyCount = 0;
+            pendingCommandCodes.clear();
         }
     }
 
     @Override
     int getPendingReplyCount() {
-        return pendingReplyCount;
+        return pendingCommandCodes.size();
     }
 
     @Override
@@ -50,9 +62,18 @@ final class MysqlReplyFramer extends ReplyFramer {
     @Nullable
     String takePush() {
         if (packet.charAt(HEADER_BYTES - 1) == 1 && !followsWrappingRow) {
-            pendingReplyCount = Math.max(0, pendingReplyCount - 1);
+            // The rows of a cursor follow no columns.
+            remainingEofCount = Objects.equals(pendingCommandCodes.poll(), COM_STMT_FETCH) ? 1 : 0;
         }
-        followsWrappingRow = WRAPPING_ROW.matcher(packet).lookingAt();
+        if (EOF_PACKET.matcher(packet).lookingAt()) {
+            remainingEofCount = Math.max(0, remainingEofCount - 1);
+        } else if (RESULT_END.matcher(packet).lookingAt()) {
+            remainingEofCount = 0;
+        } else if (remainingEofCount == 0 && packet.length() > HEADER_BYTES && packet.charAt(HEADER_BYTES) != 0) {
+            remainingEofCount = 2;
+        }
+        followsWrappingRow =
+                remainingEofCount > 0 && WRAPPING_ROW.matcher(packet).lookingAt();
         packet.setLength(0);
         return null;
     }

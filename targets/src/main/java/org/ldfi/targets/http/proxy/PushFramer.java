@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteOrder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ final class PushFramer extends ReplyFramer {
     /** A memcached command that may get no reply. */
     private static final Pattern MEMCACHED_QUIET = Pattern.compile("(?d)(?:.* noreply|m[gsda] \\S+ (?:.* )?q)\\s");
 
+    /** A meta command with its key and flags, or its reply with its flags. */
+    private static final Pattern MEMCACHED_META_LINE = Pattern.compile("(?:m[gsda] (\\S+)|[A-Z]{2}) (.*)");
+
     /** A line that precedes a value of the captured length. */
     private static final Pattern MEMCACHED_VALUE = Pattern.compile("(?:VALUE \\S+ [0-9]+|VA) ([0-9]{1,10})\\s");
 
@@ -38,8 +43,8 @@ final class PushFramer extends ReplyFramer {
 
     private final boolean isPostgres;
     private final StringBuilder sample = new StringBuilder();
+    private final PendingReplies pendingReplies = new PendingReplies();
     private long remainingValueCount = 1;
-    private int pendingReplyCount;
     private boolean mayOmitReplies;
     private boolean hasSubscribed;
     private boolean isReplicating;
@@ -52,12 +57,17 @@ final class PushFramer extends ReplyFramer {
     void recordCallerMessage(String message) {
         if (isPostgres) {
             // ReadyForQuery answers Query, Sync and FunctionCall, but no Sync that arrives during a COPY.
-            pendingReplyCount += "QSF".indexOf(message.charAt(0)) >= 0 ? 1 : 0;
-            if ("dcf".indexOf(message.charAt(0)) >= 0) {
-                pendingReplyCount = 0;
+            if ("QSF".indexOf(message.charAt(0)) >= 0) {
+                pendingReplies.recordCommand("", false);
+            } else if ("dcf".indexOf(message.charAt(0)) >= 0) {
+                pendingReplies.clearCommands();
             }
         } else {
-            pendingReplyCount += MEMCACHED_QUIET.matcher(message).lookingAt() ? 0 : 1;
+            if (!mayOmitReplies) {
+                pendingReplies.recordCommand(
+                        readMemcachedId(message),
+                        MEMCACHED_QUIET.matcher(message).lookingAt());
+            }
             mayOmitReplies |= RESP_NO_REPLY.matcher(message).lookingAt();
             hasSubscribed |= RESP_SUBSCRIBE.matcher(message).lookingAt();
         }
@@ -65,7 +75,7 @@ final class PushFramer extends ReplyFramer {
 
     @Override
     int getPendingReplyCount() {
-        return mayOmitReplies ? 0 : pendingReplyCount;
+        return mayOmitReplies ? 0 : pendingReplies.getCount();
     }
 
     @Override
@@ -77,10 +87,22 @@ final class PushFramer extends ReplyFramer {
         // Without a subscription, an array that resembles a push is a reply.
         boolean endsReply =
                 isPostgres ? text.startsWith("Z") : push == null || (text.startsWith("*") && !hasSubscribed);
-        if (endsReply && pendingReplyCount > 0) {
-            pendingReplyCount--;
+        if (endsReply) {
+            pendingReplies.recordReply(readMemcachedId(text));
         }
         return push;
+    }
+
+    /** Returns the opaque token and the key that the reply to a meta command echoes, from either {@code message}; or an empty string. */
+    private static String readMemcachedId(String message) {
+        Matcher line = MEMCACHED_META_LINE.matcher(message);
+        return !line.lookingAt()
+                ? ""
+                : Stream.of(line.group(2).split(" ", -1))
+                        .map(flag -> flag.equals("k") ? flag + line.group(1) : flag)
+                        .filter(flag -> flag.startsWith("O") || flag.startsWith("k"))
+                        .sorted()
+                        .collect(Collectors.joining(" "));
     }
 
     private @Nullable String parsePush(String text) {

@@ -3,14 +3,14 @@ package org.ldfi.targets.http.proxy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the messages of a database, and counts the replies that are pending. That count is a lower bound: one that was too high would
- * let the reply with a fault pass for an earlier one.
+ * Finds the messages of a database, and counts the replies that are pending. In doubt a reply counts for a later command, because
+ * the reply with a fault must not pass for an earlier one.
  */
 abstract class ReplyFramer extends MessageFramer {
     /** Records the caller's message that starts with {@code message}. */
     abstract void recordCallerMessage(String message);
 
-    /** Returns how many replies precede the reply to the caller's next message. */
+    /** Returns how many replies may precede the reply to the caller's next message. */
     abstract int getPendingReplyCount();
 
     /** Returns the start of the message that has just ended, or null if it is part of a reply. */

@@ -14,7 +14,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +36,18 @@ class PipelineFaultsTest {
     private static final String INCR = formatResp("INCR", "n");
     private static final int REPLY_TIMEOUT_MS = 10_000;
     private static final int SILENCE_MS = 200;
+    private static final int MONGO_MORE_TO_COME = 2;
+    private static final Map<String, String> MYSQL_PAYLOADS = Map.of(
+            "query", "\3SELECT x FROM t",
+            "execute", "\27\1\0\0\0\0\1\0\0\0",
+            "fetch", "\34\1\0\0\0\0\2\0\0",
+            "count", "\1",
+            "column", "\3def",
+            "eof", "\376\0\0\2\0",
+            "okAsEof", "\376\0\0\2\0\0\0",
+            "ok", "\0\0\0\2\0\0\0",
+            "binaryRow", "\0\0\1x",
+            "emptyRow", "\0");
 
     @RegisterExtension
     final ProxyFixture fixture = new ProxyFixture();
@@ -120,9 +135,25 @@ class PipelineFaultsTest {
                         "1\r\n"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"drop-request", "drop-response", "reset", "crash-during"})
+    void earlierRepliesToQuietMemcachedCommandsArrive(String kind) throws IOException {
+        assertEarlierRepliesArrive(
+                kind + ":db.0.tcp.mg@5",
+                List.of("mg a v k q\r\nmg miss v k q\r\nmg b v q O7\r\nmg miss v q O8\r\n", "mg c v k q\r\n"),
+                List.of("VA 1 ka\r\nx\r\nVA 1 O7\r\ny\r\n", "VA 1 kc\r\nz\r\n"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mg b k q, HD kb", "mg a k q, HD ka", "mg a k, EN ka", "mg b q, HD", "mg b, EN"})
+    void quietMemcachedMissDoesNotPostponeTheFault(String command, String reply) throws IOException {
+        assertEarlierRepliesArrive(
+                "drop-response:db.0.tcp.mg@2", List.of("mg a k q\r\n", command + "\r\n"), List.of("", reply + "\r\n"));
+    }
+
     @Test
     @ExpectedFailure
-    void earlierReplyToAQuietMemcachedCommandArrives() throws IOException {
+    void earlierReplyToAQuietMemcachedCommandWithoutAnIdArrives() throws IOException {
         assertEarlierRepliesArrive(
                 "reset:db.0.tcp.mg@2",
                 List.of("mg a v q\r\n", "mg b v q\r\n"),
@@ -132,40 +163,75 @@ class PipelineFaultsTest {
     @ParameterizedTest
     @ValueSource(strings = {"drop-request", "drop-response", "reset", "crash-during"})
     void earlierMongoReplyArrives(String kind) throws IOException {
-        int moreToCome = 2;
         assertEarlierRepliesArrive(
                 kind + ":db.0.tcp.update@1",
-                List.of(formatMongo(moreToCome, "insert") + formatMongo(0, "find"), formatMongo(0, "update")),
+                List.of(formatMongo(MONGO_MORE_TO_COME, "insert") + formatMongo(0, "find"), formatMongo(0, "update")),
                 List.of(formatMongo(0, "cursor"), formatMongo(0, "n")));
+    }
+
+    /** The command with the request id 2 has no reply, as a write with {@code w: 0}. */
+    @ParameterizedTest
+    @ValueSource(strings = {"drop-request", "drop-response", "reset", "crash-during"})
+    void earlierCompressedMongoReplyArrives(String kind) throws IOException {
+        assertEarlierRepliesArrive(
+                kind + ":db.0.tcp@3",
+                List.of(
+                        formatCompressedMongo(1, 0, formatMongo(0, "find"))
+                                + formatCompressedMongo(2, 0, formatMongo(MONGO_MORE_TO_COME, "insert")),
+                        formatCompressedMongo(3, 0, formatMongo(0, "update"))),
+                List.of(
+                        formatCompressedMongo(8, 1, formatMongo(0, "cursor")),
+                        formatCompressedMongo(9, 3, formatMongo(0, "n"))));
     }
 
     /** The sequence numbers of a reply wrap after 255. */
     @ParameterizedTest
     @CsvSource({"drop-request, 5", "drop-response, 5", "reset, 1", "crash-during, 300", "drop-response, 256"})
     void earlierMysqlReplyArrives(String kind, int packetCount) throws IOException {
-        assertEarlierMysqlReplyArrives(kind, packetCount, "\1x");
+        List<String> payloads = new ArrayList<>(Collections.nCopies(packetCount - 1, "\1x"));
+        payloads.add(MYSQL_PAYLOADS.get("eof"));
+
+        assertEarlierMysqlReplyArrives(kind, "query", payloads);
     }
 
-    @Test
-    @ExpectedFailure
-    void earlierMysqlReplyWithOver255BinaryRowsArrives() throws IOException {
-        assertEarlierMysqlReplyArrives("reset", 300, "\0\0\1x");
+    /** The packet at which the sequence numbers wrap starts with 0. It is a row, or the OK that ends several results. */
+    @ParameterizedTest
+    @CsvSource({
+        "execute, count column eof 300*binaryRow eof",
+        "execute, count column 600*binaryRow okAsEof",
+        "execute, count eof 300*binaryRow eof",
+        "fetch, 300*binaryRow eof",
+        "query, count column eof 300*emptyRow eof",
+        "execute, count column eof 251*binaryRow eof ok",
+        "execute, count column 252*binaryRow okAsEof ok",
+        "query, 256*ok"
+    })
+    void mysqlRowIsToldFromAnOkPacket(String command, String reply) throws IOException {
+        List<String> payloads = new ArrayList<>();
+        for (String term : reply.split(" ", -1)) {
+            String[] factors = (term.contains("*") ? term : "1*" + term).split("\\*", 2);
+            payloads.addAll(Collections.nCopies(Integer.parseInt(factors[0]), MYSQL_PAYLOADS.get(factors[1])));
+        }
+
+        assertEarlierMysqlReplyArrives("reset", command, payloads);
     }
 
-    private void assertEarlierMysqlReplyArrives(String kind, int packetCount, String row) throws IOException {
-        String ok = "\0\0\0\2\0\0\0";
+    private void assertEarlierMysqlReplyArrives(String kind, String command, List<String> payloads) throws IOException {
+        String ok = MYSQL_PAYLOADS.get("ok");
         passText(handler, caller, formatMysql(0, "\n8.0\0"));
         passText(caller, handler, formatMysql(1, "\0\2\0\0user"));
         passText(handler, caller, formatMysql(2, ok));
-        String rows = IntStream.range(1, packetCount)
-                .mapToObj(number -> formatMysql(number, row))
+        String reply = IntStream.range(0, payloads.size())
+                .mapToObj(index -> formatMysql(index + 1, payloads.get(index)))
                 .collect(Collectors.joining());
         String closeStatement = formatMysql(0, "\31\1\0\0\0");
 
         assertEarlierRepliesArrive(
                 kind + ":db.0.tcp.delete@1",
-                List.of(closeStatement + formatMysql(0, "\3SELECT x FROM t"), formatMysql(0, "\3DELETE FROM t")),
-                List.of(rows + formatMysql(packetCount, "\376\0\0\2\0"), formatMysql(1, ok)));
+                List.of(
+                        closeStatement + formatMysql(0, MYSQL_PAYLOADS.get(command)),
+                        formatMysql(0, "\3DELETE FROM t")),
+                List.of(reply, formatMysql(1, ok)));
     }
 
     /** {@code commands} and {@code replies} each hold the earlier ones, and then the one with {@code fault}. */
@@ -185,6 +251,14 @@ class PipelineFaultsTest {
     private static String formatMongo(int flags, String key) {
         String document = (char) (key.length() + 7) + "\0\0\0\n" + key + "\0\0";
         return (char) (document.length() + 21) + "\0".repeat(11) + "\335\7\0\0" + (char) flags + "\0\0\0\0" + document;
+    }
+
+    /** Returns {@code message} as an OP_COMPRESSED with the compressor {@code noop}. */
+    private static String formatCompressedMongo(int requestId, int responseTo, String message) {
+        String body = message.substring(16);
+        return IntStream.of(body.length() + 25, requestId, responseTo, 2012, 2013, body.length())
+                .mapToObj(field -> "" + (char) (field & 0xff) + (char) (field >> 8) + "\0\0")
+                .collect(Collectors.joining("", "", "\0" + body));
     }
 
     private void assertReceivedText(String expected) throws IOException {

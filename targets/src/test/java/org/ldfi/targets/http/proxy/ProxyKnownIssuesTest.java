@@ -41,6 +41,20 @@ class ProxyKnownIssuesTest {
 
     @Test
     @ExpectedFailure
+    void crashedInstanceWithAnUnknownProcessSendsNoHeartbeat() throws IOException {
+        fixture.startInstance("orders.0", Protocol.HTTP);
+        openConnection(Protocol.HTTP);
+        fixture.beginRun("crash:orders.0");
+
+        writeText(caller, formatRequest("/renew", Map.of()));
+
+        assertThat(handler.getInputStream().read())
+                .as("first byte of the crashed instance's heartbeat")
+                .isNegative();
+    }
+
+    @Test
+    @ExpectedFailure
     void consumerOfACrashedProducerWithAnUnknownProcessMakesItsCall() throws IOException {
         openConnection(Protocol.HTTP);
 
