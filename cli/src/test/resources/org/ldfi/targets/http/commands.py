@@ -63,7 +63,7 @@ def serve_page() -> bool:
     if VARIANT == "polled":
         return send_command("GET", "flags")
     if VARIANT == "tables":
-        return send_command("GET", f"order:{len(served_paths)}") and send_command("GET", "price:1")
+        return all(send_command("GET", key) for key in (f"order:{len(served_paths)}", "price:1", "alice:cart"))
     if VARIANT == "pipeline":
         return count_pipeline_replies() != 1
     if VARIANT in ("race", "sequence"):

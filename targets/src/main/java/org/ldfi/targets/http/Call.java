@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Request;
 import org.ldfi.targets.http.proxy.CallRecord;
 import org.ldfi.targets.http.proxy.Message;
 
@@ -118,8 +119,8 @@ record Call(
     }
 
     /** Returns the table of a database command, or an empty string. */
-    String getTable() {
-        return message == null ? "" : message.getTable();
+    String getTable(Request clientRequest) {
+        return message == null ? "" : message.getTable(clientRequest);
     }
 
     String getRequestBody() {

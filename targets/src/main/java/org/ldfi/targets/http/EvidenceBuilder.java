@@ -23,6 +23,7 @@ import org.ldfi.model.Exchange;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.Request;
 import org.ldfi.model.Results;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.Span;
@@ -44,24 +45,29 @@ final class EvidenceBuilder {
     private static final int MAX_BODY_LENGTH = 2000;
 
     private final List<CallSite> refusedCalls;
+    private final Request clientRequest;
     private final List<Span> spans = new ArrayList<>();
 
-    private EvidenceBuilder(List<CallSite> refusedCalls) {
-
+    private EvidenceBuilder(List<CallSite> refusedCalls, Request clientRequest) {
+        this.clientRequest = clientRequest;
         this.refusedCalls = refusedCalls;
     }
 
     /** Returns the evidence of {@code run}, with a refused attempt for each of {@code refusedCalls} whose caller ran. */
     static Evidence buildEvidence(Observation run, List<CallSite> refusedCalls, RunNotes notes) {
-        return buildEvidence(run, refusedCalls, notes, null);
+        return buildEvidence(run, refusedCalls, notes, Request.EMPTY, null);
     }
 
-    /** As above, with the {@link EntryEndpoint} as the input of the root. */
+    /** As above, with the {@link EntryEndpoint} of {@code clientRequest} as the input of the root. */
     static Evidence buildEvidence(
-            Observation run, List<CallSite> refusedCalls, RunNotes notes, @Nullable String endpoint) {
+            Observation run,
+            List<CallSite> refusedCalls,
+            RunNotes notes,
+            Request clientRequest,
+            @Nullable String endpoint) {
         Failure failure = run.failure();
         String result = failure == null ? null : failure.result();
-        EvidenceBuilder builder = new EvidenceBuilder(refusedCalls);
+        EvidenceBuilder builder = new EvidenceBuilder(refusedCalls, clientRequest);
         builder.addHandler(
                 Span.NO_PARENT,
                 FailurePath.ENTRY_PREFIX + run.entry().getService(),
@@ -175,7 +181,7 @@ final class EvidenceBuilder {
                 call.result(),
                 handlerResult == null ? 0 : 1,
                 0,
-                formatGroup(call.callerInstance(), call.getParentPath(), call.getTable()),
+                formatGroup(call.callerInstance(), call.getParentPath(), call.getTable(clientRequest)),
                 new SpanKind.Rpc(call.instance(), 0, 0, null)));
         if (handlerResult != null) {
             addHandler(id, "handler", handlerResult, call, null);

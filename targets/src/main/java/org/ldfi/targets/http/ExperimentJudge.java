@@ -467,6 +467,7 @@ final class ExperimentJudge {
                 FailoverCheck.refineFailure(bed.file, baseline, knowledge.routing, experiment, run, refusedCalls),
                 refusedCalls,
                 notes,
+                experiment.request(),
                 EntryEndpoint.formatEndpoint(bed.file.steps(), experiment.request()));
     }
 

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.Request;
 
 /**
  * A request or response as the proxy received it.
@@ -67,7 +68,7 @@ public record Message(
                 0,
                 headers,
                 ByteString.copyFromUtf8(content.text()),
-                List.of(Map.entry(TABLE_TRAILER, TableNames.readTable(content))),
+                List.of(Map.entry(TABLE_TRAILER, TableNames.readOperand(content))),
                 false,
                 0);
     }
@@ -82,9 +83,9 @@ public record Message(
         return findValue(Stream.concat(trailers.stream(), headers.stream()), name);
     }
 
-    /** Returns the {@linkplain TableNames table} of a database command, or an empty string. */
-    public String getTable() {
-        return getTrailer(TABLE_TRAILER);
+    /** Returns the {@linkplain TableNames table} of a database command that serves {@code request}, or an empty string. */
+    public String getTable(Request request) {
+        return TableNames.formatTable(getTrailer(TABLE_TRAILER), request);
     }
 
     private static String findValue(Stream<Map.Entry<String, String>> fields, String name) {

@@ -3,13 +3,19 @@ package org.ldfi.targets.http.proxy;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.ldfi.model.Request;
 
 /** Reads what a database command acts on. That enters the ids of findings, so it must not depend on the command's values. */
 final class TableNames {
-    /** The prefix of the first key for Redis and memcached, as in {@code cart:17}; and MongoDB's collection. */
-    private static final List<Pattern> NOSQL_PATTERNS = List.of(
-            Pattern.compile("(?:\\*[0-9]+\r\n\\S+\r\n\\w+\r\n\\S+\r\n|[a-z]+ )([A-Za-z_-]{2,}):"),
-            Pattern.compile("(?s).{12}\\xdd\\x07\0\0.{9}\\x02\\w+\0.{4}([\\w.-]+)\0"));
+    /** The first key of a Redis or memcached command, if it has a colon. In {@code select id::text}, the colon starts a cast. */
+    private static final Pattern KEY =
+            Pattern.compile("(?:\\*[0-9]+\r\n\\S+\r\n\\w+\r\n\\S+\r\n|(?!select )[a-z]+ )([^\\s:]++:\\S*+)");
+
+    private static final Pattern MONGO_COLLECTION =
+            Pattern.compile("(?s).{12}\\xdd\\x07\0\0.{9}\\x02\\w+\0.{4}([\\w.-]+)\0");
+
+    /** A segment of a key that is no id, as the first of {@code cart:17}. */
+    private static final Pattern KEY_NAME = Pattern.compile("[A-Za-z_-]{2,}");
 
     private static final Pattern SQL_COMMAND =
             Pattern.compile(".*\\.tcp\\.(?:select|insert|update|delete|merge|replace|with|prepare|execute|fetch)");
@@ -26,17 +32,43 @@ final class TableNames {
 
     private TableNames() {}
 
-    /** Returns the table, collection or key prefix of {@code command}, or an empty string. */
-    static String readTable(MessageContent command) {
+    /** Returns the table, collection or key of {@code command}, or an empty string. Only a key has a colon. */
+    static String readOperand(MessageContent command) {
         String sample = command.detail();
-        String table = SQL_COMMAND.matcher(command.callName()).matches() ? readSqlTable(sample) : "";
-        for (Pattern pattern : NOSQL_PATTERNS) {
+        String operand = SQL_COMMAND.matcher(command.callName()).matches() ? readSqlTable(sample) : "";
+        for (Pattern pattern : List.of(KEY, MONGO_COLLECTION)) {
             Matcher match = pattern.matcher(sample);
-            table = match.lookingAt() && !command.callName().endsWith(".receive") ? match.group(1) : table;
+            operand = match.lookingAt() && !command.callName().endsWith(".receive") ? match.group(1) : operand;
         }
-        return command.callName().contains(".tcp.")
-                ? VALUE.matcher(Secrets.maskSecrets(table)).replaceAll("_")
-                : "";
+        return command.callName().contains(".tcp.") ? operand : "";
+    }
+
+    /** Returns the table, collection or key prefix in {@code operand} of a command that serves {@code request}, or an empty string. */
+    static String formatTable(String operand, Request request) {
+        String table = operand.contains(":") ? readKeyPrefix(operand, request) : operand;
+        return VALUE.matcher(Secrets.maskSecrets(table)).replaceAll("_");
+    }
+
+    /**
+     * Returns {@code _:cart} for {@code alice:cart} if {@code alice} is an attribute's value. Without a later name, as in
+     * {@code cart:17}, that value stays, because it may select the table.
+     */
+    private static String readKeyPrefix(String key, Request request) {
+        String[] segments = key.split(":", -1);
+        int index = 0;
+        while (index < segments.length - 1 && isAttributeValue(segments[index], request)) {
+            index++;
+        }
+        if (index > 0 && KEY_NAME.matcher(segments[index]).matches() && !isAttributeValue(segments[index], request)) {
+            return "_:" + segments[index];
+        }
+        return KEY_NAME.matcher(segments[0]).matches() ? segments[0] : "";
+    }
+
+    /** A number does not count, because a generated id may equal an attribute in only some runs. */
+    private static boolean isAttributeValue(String segment, Request request) {
+        return !segment.matches("[0-9]*")
+                && request.attributes().values().stream().anyMatch(segment::equalsIgnoreCase);
     }
 
     /** A null character precedes the parameters in {@code sample}. */

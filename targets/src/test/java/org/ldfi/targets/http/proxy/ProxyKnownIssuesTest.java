@@ -16,6 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.ExpectedFailure;
+import org.ldfi.model.Request;
 
 /** The README's known issues in which a message gets no fault, or the wrong one. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -137,7 +138,7 @@ class ProxyKnownIssuesTest {
         }
 
         assertThat(fixture.endRun().getCalls())
-                .map(call -> call.callName() + call.request().getTable())
+                .map(call -> call.callName() + call.request().getTable(Request.EMPTY))
                 .doesNotHaveDuplicates();
     }
 

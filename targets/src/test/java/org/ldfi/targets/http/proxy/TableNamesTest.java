@@ -3,10 +3,12 @@ package org.ldfi.targets.http.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.targets.http.proxy.CommandNamesTest.formatResp;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.ExpectedFailure;
+import org.ldfi.model.Request;
 
 class TableNamesTest {
     @ParameterizedTest
@@ -18,6 +20,7 @@ class TableNamesTest {
             execute | UPDATE stock SET n = n - 1 FROM orders                 | stock
             select  | SELECT EXTRACT(EPOCH FROM created_at) FROM orders      | orders
             select  | SELECT a IS DISTINCT FROM b FROM orders                | orders
+            select  | select id::text from orders                            | orders
             get     | get cart:17                                            | cart
             set     | set note 0 0 8 from ann                                | ^^
             """)
@@ -31,9 +34,27 @@ class TableNamesTest {
         assertThat(readTable("get", formatResp("GET", "ann"))).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "alice:cart, alice, _:cart",
+        "bob:cart:17, Bob, _:cart",
+        "acme:bob2:cart, bob2, _:cart",
+        "alice:prices, alice, _:prices",
+        "cart:alice, alice, cart",
+        "cart:17, cart, cart",
+        "cart:acme, cart, cart",
+        "1:cart, 1, ''"
+    })
+    void attributeValueAtTheStartOfAKeyIsMaskedIfANameFollows(String key, String attributeValue, String expected) {
+        Request request = new Request(Map.of("tenant", "acme", "value", attributeValue));
+
+        assertThat(readTable("get", formatResp("GET", key), request)).isEqualTo(expected);
+        assertThat(readTable("get", "get " + key + "\r\n", request)).isEqualTo(expected);
+    }
+
     @Test
     @ExpectedFailure
-    void keysThatStartWithAUserNameHaveOneTable() {
+    void keysThatStartWithAUserNameThatIsNoAttributeHaveOneTable() {
         assertThat(readTable("get", formatResp("GET", "alice:cart")))
                 .isEqualTo(readTable("get", formatResp("GET", "bob:cart")));
     }
@@ -46,6 +67,11 @@ class TableNamesTest {
     }
 
     private static String readTable(String name, String sample) {
-        return TableNames.readTable(MessageContent.ofValues("db.0.tcp." + name, sample));
+        return readTable(name, sample, Request.EMPTY);
+    }
+
+    private static String readTable(String name, String sample, Request request) {
+        return Message.ofCommand(MessageContent.ofValues("db.0.tcp." + name, sample), "")
+                .getTable(request);
     }
 }
