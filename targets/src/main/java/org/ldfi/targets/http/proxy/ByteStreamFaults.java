@@ -245,7 +245,6 @@ final class ByteStreamFaults extends ConnectionFaults {
             beginCommand(run, new Command(CommandNames.UNKNOWN, framer.takeSample()));
         }
         String sample = MessageContent.readSample(bytes, 0);
-        commandNames.readReply(sample);
         // Timing decides whether the poll that receives a job is an attempt, so its reply is a delivery in both cases.
         if (awaitingAttempts.stream().allMatch(attempt -> isPolled(attempt) && !hasFault(attempt))
                 && !(isExcluded && awaitingCommand != null)) {
@@ -342,7 +341,7 @@ final class ByteStreamFaults extends ConnectionFaults {
             case REDIS, NOSQL -> new PushFramer(false);
             case POSTGRES -> new PushFramer(true);
             case MONGO -> new MongoReplyFramer();
-            case MYSQL -> new MysqlReplyFramer();
+            case MYSQL -> new MysqlReplyFramer(commandNames);
             case UNDECIDED, TLS, UNKNOWN -> null;
         };
     }

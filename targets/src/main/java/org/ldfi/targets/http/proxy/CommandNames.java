@@ -1,6 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -51,13 +51,15 @@ final class CommandNames {
 
     private static final int MYSQL_ID_BYTES = 4;
     private static final int MYSQL_LAST_SEQUENCE_NUMBER = 0xff;
+    private static final char COM_STMT_PREPARE = 0x16;
     /** COM_STMT_PREPARE_OK, with the id of the statement. */
     private static final Pattern MYSQL_PREPARED = Pattern.compile("...\1\0(.{4})", Pattern.DOTALL);
 
     private static final char TLS_HANDSHAKE = 22;
     private static final char TLS_APPLICATION_DATA = 23;
 
-    private final Map<String, String> statementsById = new HashMap<>();
+    /** The least recently used statement comes first. */
+    private final Map<String, String> statementsById = new LinkedHashMap<>(16, 0.75f, true);
     /** The statement that was sent or bound last. */
     private String statement = "";
     /** What the PostgreSQL messages since the last command have prepared or bound. */
@@ -66,7 +68,6 @@ final class CommandNames {
     private @Nullable Command poolCommand;
     private boolean hasCommand;
     private boolean hasExecuteSinceFlush;
-    private boolean awaitsStatementId;
     private boolean awaitsWrappedSequenceNumber;
     private int handshakeRecordCount;
 
@@ -98,13 +99,12 @@ final class CommandNames {
         return poolCommand;
     }
 
-    /** Reads the start of the reply to the latest command. */
-    void readReply(String sample) {
-        Matcher prepared = MYSQL_PREPARED.matcher(sample);
-        if (awaitsStatementId && prepared.lookingAt()) {
-            storeStatement(prepared.group(1));
+    /** Reads the first {@code packet} of the reply to the MySQL message {@code command}. */
+    void readMysqlReply(String command, String packet) {
+        Matcher prepared = MYSQL_PREPARED.matcher(packet);
+        if (command.charAt(SQL_HEADER_BYTES - 1) == COM_STMT_PREPARE && prepared.lookingAt()) {
+            storeStatement(prepared.group(1), command.substring(SQL_HEADER_BYTES));
         }
-        awaitsStatementId = false;
     }
 
     /** Returns the message {@code sample} as a command if it is one only after another command, such as INFO; or else null. */
@@ -144,7 +144,7 @@ final class CommandNames {
             case 'P' -> {
                 statement = fields[1];
                 pendingContent = statement;
-                storeStatement(fields[0]);
+                storeStatement(fields[0], statement);
                 yield null;
             }
             case 'B' -> {
@@ -206,9 +206,8 @@ final class CommandNames {
                 String text = body.startsWith("\0\1") ? body.substring(2) : body;
                 yield readStatement(text, text);
             }
-            case 0x16 -> {
+            case COM_STMT_PREPARE -> {
                 statement = body;
-                awaitsStatementId = true;
                 yield new Command("prepare", body);
             }
             // COM_STMT_EXECUTE, and MariaDB's COM_STMT_BULK_EXECUTE.
@@ -240,10 +239,10 @@ final class CommandNames {
                 SqlStatements.readKeyword(isWhole ? text : text.substring(0, text.lastIndexOf(' ') + 1)), content);
     }
 
-    private void storeStatement(String id) {
+    private void storeStatement(String id, String text) {
         if (statementsById.size() >= MAX_STATEMENT_COUNT) {
-            statementsById.clear();
+            statementsById.remove(statementsById.keySet().iterator().next());
         }
-        statementsById.put(id, statement);
+        statementsById.put(id, text);
     }
 }

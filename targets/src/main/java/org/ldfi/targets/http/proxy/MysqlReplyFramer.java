@@ -3,7 +3,6 @@ package org.ldfi.targets.http.proxy;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,25 +31,30 @@ final class MysqlReplyFramer extends ReplyFramer {
     private static final char COM_STMT_FETCH = 0x1c;
 
     private final StringBuilder packet = new StringBuilder();
-    private final Queue<Character> pendingCommandCodes = new ArrayDeque<>();
+    private final CommandNames commandNames;
+    private final Queue<String> pendingCommands = new ArrayDeque<>();
     /** The EOF packets that the current result set lacks: one after its columns and one after its rows. Only outside of it is a packet that starts with 0 an OK. */
     private int remainingEofCount;
 
     private boolean followsWrappingRow;
 
+    MysqlReplyFramer(CommandNames commandNames) {
+        this.commandNames = commandNames;
+    }
+
     @Override
     void recordCallerMessage(String message) {
         if (ANSWERED_COMMAND.matcher(message).lookingAt()) {
-            pendingCommandCodes.add(message.charAt(HEADER_BYTES));
+            pendingCommands.add(message);
         } else if (NO_COMMAND.matcher(message).lookingAt()) {
             // An earlier packet of the file may have resembled a command.
-            pendingCommandCodes.clear();
+            pendingCommands.clear();
         }
     }
 
     @Override
     int getPendingReplyCount() {
-        return pendingCommandCodes.size();
+        return pendingCommands.size();
     }
 
     @Override
@@ -62,8 +66,12 @@ final class MysqlReplyFramer extends ReplyFramer {
     @Nullable
     String takePush() {
         if (packet.charAt(HEADER_BYTES - 1) == 1 && !followsWrappingRow) {
+            String command = pendingCommands.poll();
+            if (command != null) {
+                commandNames.readMysqlReply(command, packet.toString());
+            }
             // The rows of a cursor follow no columns.
-            remainingEofCount = Objects.equals(pendingCommandCodes.poll(), COM_STMT_FETCH) ? 1 : 0;
+            remainingEofCount = command != null && command.charAt(HEADER_BYTES) == COM_STMT_FETCH ? 1 : 0;
         }
         if (EOF_PACKET.matcher(packet).lookingAt()) {
             remainingEofCount = Math.max(0, remainingEofCount - 1);
