@@ -54,12 +54,16 @@ class RejoinIT {
     @Test
     void recoveryEndsTheWaitAndTheReturningCoordinatorKeepsItsSupersededLog() throws Exception {
         loseWritesFromAllButOneDisk();
-        cluster.awaitReport(RejoinIT::isWaitingForCurrent);
+        ClusterReport initialReport = cluster.awaitReport(RejoinIT::isWaitingForCurrent);
 
         assertThat(cluster.runClusterCommand("replace", OLD).assertExitCode(2).err())
                 .contains("may hold the only copy");
         assertThat(cluster.runClusterCommand("recover").assertExitCode(2).out()).contains("What may be lost", CURRENT);
-        assertThat(cluster.getReport()).matches(RejoinIT::isWaitingForCurrent);
+        // One probe between OLD and LAGGING may time out, which adds that peer to the reason until the next probe.
+        assertThat(cluster.getReport()).matches(RejoinIT::areBothBlockedByCurrent);
+        assertThat(cluster.awaitReport(OBSERVATION_TIME, RejoinIT::isWaitingForCurrent)
+                        .nodes())
+                .isEqualTo(initialReport.nodes());
         cluster.runClusterCommand("recover", "--accept-data-loss").assertExitCode(0);
         Submissions.submitAll(cluster, "recovered", 1);
         assertThat(countReasons(cluster.getReport(), CURRENT + " does not answer"))
@@ -118,10 +122,13 @@ class RejoinIT {
     }
 
     /** Fails at once if a coordinator takes part in Raft without the acknowledged writes. */
-    private static boolean isWaitingForCurrent(ClusterReport report) {
+    private static boolean areBothBlockedByCurrent(ClusterReport report) {
         assertThat(report.nodes()).noneMatch(node -> node.state().equals("active"));
-        return report.term() == null
-                && countReasons(report, "answer from " + CURRENT) == 2
+        return report.term() == null && countReasons(report, "answer from " + CURRENT) == 2;
+    }
+
+    private static boolean isWaitingForCurrent(ClusterReport report) {
+        return areBothBlockedByCurrent(report)
                 && report.blockers().stream()
                         .noneMatch(problem -> problem.reason().contains(CURRENT + ", "));
     }
