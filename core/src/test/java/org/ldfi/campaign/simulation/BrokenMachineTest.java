@@ -10,6 +10,7 @@ import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
@@ -17,6 +18,8 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.CountedExperimentMessage;
 
 /** The checker compares every verdict and finding of these tests with the oracle. */
 class BrokenMachineTest {
@@ -184,6 +187,37 @@ class BrokenMachineTest {
                 .singleElement()
                 .asString()
                 .contains("worker-3 was left out", "unknown");
+    }
+
+    @Test
+    void anOverdueWorkerWithAnotherVersionContributesNoResultToTheVerdict() {
+        deployVersions("worker-3", "old");
+        cluster.workers.get(3).taskTimeMs = () -> 30_000;
+        long id = cluster.submit(definition);
+        CampaignStatus status = awaitStatus(id);
+
+        cluster.simulator.runFor(120_000);
+
+        assertThat(status.getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+        assertThat(cluster.getStatus(id).getSummary()).isEqualTo(status.getSummary());
+        assertThat(PromiseChecker.readSection(cluster.getCampaign(id), ExportSection.EXPORT_SECTION_EXPERIMENTS))
+                .map(item -> SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)
+                        .getJudgement()
+                        .getTargetVersion())
+                .containsOnly("new");
+    }
+
+    @Test
+    void noVerdictIsIssuedIfOnlyAnOverdueWorkerHasTheChosenVersion() {
+        deployVersions("worker-3", "old");
+        cluster.workers.get(3).taskTimeMs = () -> 10_000_000;
+        definition.getTargetBuilder().setVersion("old");
+        long id = cluster.submit(definition);
+
+        cluster.simulator.runFor(120_000);
+
+        assertThat(cluster.getCampaign(id).isRunning()).isTrue();
+        assertThat(cluster.getStatus(id).getSummary().getExperimentCount()).isZero();
     }
 
     @Test
