@@ -8,11 +8,14 @@
 - **Test:** `RestoreGuardsIT.aRestoreSkipsACoordinatorThatDoesNotKnowOfItsReplacement` and `aBackupShowsThatTheOnlyLocalCoordinatorWasReplaced`.
 - **Cost:** A backup also holds its epoch and voters.
 
-## A backup from before the replacement
+## A backup from before the replacement (open)
 
 On a machine that holds only the stale disk, the command still exited with 0. It cannot know the effect there, so it now writes the backup and exits with 3
 if the cluster has a standby and a voter's log may be elsewhere. A restore on a true voter on separate machines gets that code too, and takes effect as before.
 The tests are `RestoreGuardsIT.aRestoreOfAnOlderBackupOnAReplacedCoordinatorReportsNoSuccess` and `aRestoreAfterTheLossOfAMajorityOfTheLocalDisksSucceeds`.
+
+The cluster still ignores that backup. `aRestoreOfAnOlderBackupOnAReplacedCoordinatorIsRefusedOrApplied` and `aRestoreOnTheSeparateMachineOfAVoterReportsSuccess`
+are expected to fail. Neither the log nor the backup is lost, and `aSecondRestoreOnAVoterAppliesAnUnusedBackup` runs the runbook's repair.
 
 | option | why not |
 | --- | --- |

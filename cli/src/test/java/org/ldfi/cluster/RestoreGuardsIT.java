@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
+import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.Voters;
@@ -146,15 +148,56 @@ class RestoreGuardsIT {
     @Test
     void aRestoreOfAnOlderBackupOnAReplacedCoordinatorReportsNoSuccess() throws IOException {
         TestCluster cluster = createCluster();
-        // These disks are on other machines.
-        for (String name : writeLogsAfterReplacement(cluster).listNames()) {
-            cluster.wipeDisk(name);
-        }
+        writeLogsAfterReplacement(cluster);
 
-        assertThat(cluster.runClusterCommand("restore", OLD_BACKUP, "--name", NAME)
+        assertThat(restoreOnSeparateMachine(cluster, NAME)
                         .assertExitCode(ExitCode.INCOMPLETE)
                         .err())
                 .contains("whether a standby has replaced " + NAME);
+    }
+
+    @Test
+    @ExpectedFailure
+    void aRestoreOfAnOlderBackupOnAReplacedCoordinatorIsRefusedOrApplied() throws IOException {
+        TestCluster cluster = createCluster();
+        List<String> voterNames = writeLogsAfterReplacement(cluster).listNames();
+
+        int exitCode = restoreOnSeparateMachine(cluster, NAME).exitCode();
+
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            voterNames.forEach(nodes::startNode);
+            assertThat(Submissions.listKeys(cluster).isEmpty()).isEqualTo(exitCode == ExitCode.BAD_INPUT);
+        }
+    }
+
+    @Test
+    @ExpectedFailure
+    void aRestoreOnTheSeparateMachineOfAVoterReportsSuccess() throws IOException {
+        TestCluster cluster = createCluster();
+        writeLogsAfterReplacement(cluster);
+
+        restoreOnSeparateMachine(cluster, "coordinator-1").assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void aSecondRestoreOnAVoterAppliesAnUnusedBackup() throws IOException {
+        TestCluster cluster = createCluster();
+        List<String> voterNames = writeLogsAfterReplacement(cluster).listNames();
+        restoreOnSeparateMachine(cluster, NAME);
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            nodes.startNode(NAME);
+            nodes.startNode("coordinator-1");
+            cluster.awaitReport(report ->
+                    report.nodes().stream().anyMatch(node -> node.state().equals("unused-backup")));
+        }
+
+        cluster.wipeDisk(NAME);
+        restoreOnSeparateMachine(cluster, "coordinator-1");
+
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            voterNames.forEach(nodes::startNode);
+            assertThat(Submissions.listKeys(cluster)).isNotEmpty();
+        }
     }
 
     @Test
@@ -239,6 +282,22 @@ class RestoreGuardsIT {
             }
         }
         return second;
+    }
+
+    /** Restores {@link #OLD_BACKUP} while only the data directory of {@code name} is present. */
+    private CommandResult restoreOnSeparateMachine(TestCluster cluster, String name) throws IOException {
+        List<String> otherNames = cluster.getDirectory().readConfig().listCoordinatorNames().stream()
+                .filter(otherName -> !otherName.equals(name)
+                        && Files.exists(cluster.getDirectory().getDataDirectory(otherName)))
+                .toList();
+        for (String otherName : otherNames) {
+            Files.move(cluster.getDirectory().getDataDirectory(otherName), directory.resolve(otherName));
+        }
+        CommandResult result = cluster.runClusterCommand("restore", OLD_BACKUP, "--name", name);
+        for (String otherName : otherNames) {
+            Files.move(directory.resolve(otherName), cluster.getDirectory().getDataDirectory(otherName));
+        }
+        return result;
     }
 
     private static String readPermissions(Path path) throws IOException {

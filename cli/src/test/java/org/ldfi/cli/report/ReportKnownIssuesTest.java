@@ -1,10 +1,12 @@
 package org.ldfi.cli.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cluster.TestCluster;
+import org.ldfi.cluster.embedded.EmbeddedCluster;
+import org.ldfi.model.InputException;
 import org.ldfi.report.store.FindingRecord;
 
 /** The README's known issues of findings, baselines and output directories. */
@@ -28,12 +32,35 @@ class ReportKnownIssuesTest {
     @Test
     @ExpectedFailure
     void changedDurationInAResultOfAnEarlierFormatIsRefused() throws IOException {
-        Path output = campaigns.root().resolve("out");
-        TestCluster.copyTree(Path.of("cli/src/test/resources/org/ldfi/cli/campaign-v3"), output);
+        Path output = copyEarlierOutput();
         Path result = output.resolve("result.json");
         Files.writeString(result, Files.readString(result).replace("\"duration_ms\": 727", "\"duration_ms\": 627"));
 
         CommandResult.runLdfi("report", output).assertRefused("damaged");
+    }
+
+    @Test
+    @ExpectedFailure
+    void changedDiagnosisOfAnEarlierFormatIsRefused() throws IOException {
+        Path output = copyEarlierOutput();
+        Path diagnoses = output.resolve("diagnoses.json");
+        Files.writeString(diagnoses, Files.readString(diagnoses).replaceFirst("\"end_ms\": 911", "\"end_ms\": 913"));
+
+        CommandResult.runLdfi("show", output, "584d9ee767e5").assertRefused("damaged");
+    }
+
+    @Test
+    @ExpectedFailure
+    void truncatedEmbeddedLogOfAnEarlierFormatIsRefused() throws IOException {
+        Path stateDirectory = copyEarlierOutput().resolve("state");
+        byte[] content = Files.readAllBytes(stateDirectory.resolve("log"));
+        Files.write(stateDirectory.resolve("log"), Arrays.copyOf(content, content.length / 2));
+
+        assertThatThrownBy(() -> EmbeddedCluster.open(stateDirectory, 1, target -> {
+                            throw new InputException("the test has no target");
+                        })
+                        .close())
+                .hasMessageContaining("corrupt");
     }
 
     @Test
@@ -96,6 +123,13 @@ class ReportKnownIssuesTest {
         assertThat(listFindings("out", program, "whole-run"))
                 .map(finding -> finding.cause().service())
                 .doesNotContain("cache");
+    }
+
+    /** Returns a copy of an output directory of release 0.3.0. */
+    private Path copyEarlierOutput() throws IOException {
+        Path output = campaigns.root().resolve("out");
+        TestCluster.copyTree(Path.of("cli/src/test/resources/org/ldfi/cli/campaign-v3"), output);
+        return output;
     }
 
     private List<String> listFindingIds(String name, String program, String search) {

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.LogStateMachine;
@@ -184,19 +185,7 @@ class EndRecordTest {
     @Test
     void aCancelledCampaignWithAFindingFromFailedAttemptsStaysCancelledUntilItIsResumed() {
         CampaignDefinition.Builder definition = defineCampaign("example", 2).setExperimentDelayMs(100);
-        cluster.checker.comparesWithOracle = false;
-        cluster.getTarget("example").behaviour = (run, evidence) ->
-                run.experiment().faults().getIds().contains("crash:ratings.0")
-                        ? Breakage.NO_ANSWER.answer(evidence)
-                        : evidence;
-        long id = cluster.submit(definition);
-        cluster.simulator.runUntil(
-                () -> CampaignClient.decodeFindings(
-                                cluster.getCampaign(id).getStatus(0).build())
-                        .stream()
-                        .anyMatch(finding -> finding.judgement().reason().contains("exited")),
-                TIMEOUT_MS);
-        assertThat(cancelCampaign(id).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        long id = cancelAfterExitFinding(definition);
 
         CampaignStatus.Builder replayed = replayLog(cluster, EndRecordTest::convertToFormat3)
                 .getCampaign(id)
@@ -210,6 +199,23 @@ class EndRecordTest {
         cluster.awaitEnd(id, TIMEOUT_MS);
         assertThat(replayLog(cluster, EndRecordTest::convertToFormat3).getRunningCampaigns())
                 .hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure
+    void aLogWithoutEndRecordsKeepsTheExitFindingOfACancelledCampaign() {
+        assertFormat3KeepsFindings(
+                cancelAfterExitFinding(defineCampaign("example", 2).setExperimentDelayMs(100)));
+    }
+
+    @Test
+    @ExpectedFailure
+    void aLogWithoutEndRecordsKeepsTheInferredFindingsOfACancelledCampaign() {
+        long id = cluster.submit(defineInferredCampaign().setExperimentDelayMs(100));
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getStatus(0).getFindingsCount() > 1, TIMEOUT_MS);
+        assertThat(cancelCampaign(id).getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_CANCELLED);
+
+        assertFormat3KeepsFindings(id);
     }
 
     @Test
@@ -251,11 +257,7 @@ class EndRecordTest {
 
     @Test
     void aVerdictWithFindingsOfTheInferredSearchIsSearchedAgain() {
-        CampaignDefinition.Builder definition =
-                cluster.defineCampaign("example", Meshes.EXAMPLE, 2, SearchOptions.Mode.INFERRED);
-        cluster.checker.comparesWithOracle = false;
-        cluster.getTarget("example").delegate = new PlainEmulator(Meshes.EXAMPLE, 0);
-        cluster.getTarget("example").probeBehaviour = (host, trace) -> trace;
+        CampaignDefinition.Builder definition = defineInferredCampaign();
         assertThat(cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS).getVerdict())
                 .isEqualTo(Verdict.VERDICT_BUGS_FOUND);
 
@@ -334,6 +336,29 @@ class EndRecordTest {
         return cancelCampaign(id);
     }
 
+    private long cancelAfterExitFinding(CampaignDefinition.Builder definition) {
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) ->
+                run.experiment().faults().getIds().contains("crash:ratings.0")
+                        ? Breakage.NO_ANSWER.answer(evidence)
+                        : evidence;
+        long id = cluster.submit(definition);
+        cluster.simulator.runUntil(
+                () -> CampaignClient.decodeFindings(
+                                cluster.getCampaign(id).getStatus(0).build())
+                        .stream()
+                        .anyMatch(finding -> finding.judgement().reason().contains("exited")),
+                TIMEOUT_MS);
+        assertThat(cancelCampaign(id).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        return id;
+    }
+
+    private void assertFormat3KeepsFindings(long id) {
+        assertThat(listFindingIds(
+                        replayLog(cluster, EndRecordTest::convertToFormat3).getCampaign(id)))
+                .isEqualTo(listFindingIds(cluster.getCampaign(id)));
+    }
+
     private CampaignStatus cancelCampaign(long id) {
         return cluster.call(coordinator -> coordinator.cancelCampaign(
                 CancelRequest.newBuilder().setCampaignId(id).build()));
@@ -341,6 +366,15 @@ class EndRecordTest {
 
     private CampaignDefinition.Builder defineCampaign(String name, int maxFaults) {
         return cluster.defineCampaign(name, Meshes.EXAMPLE, maxFaults, SearchOptions.Mode.WHOLE_RUN);
+    }
+
+    private CampaignDefinition.Builder defineInferredCampaign() {
+        CampaignDefinition.Builder definition =
+                cluster.defineCampaign("example", Meshes.EXAMPLE, 2, SearchOptions.Mode.INFERRED);
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").delegate = new PlainEmulator(Meshes.EXAMPLE, 0);
+        cluster.getTarget("example").probeBehaviour = (host, trace) -> trace;
+        return definition;
     }
 
     /** The campaigns of an odd seed are cancelled. */
@@ -429,9 +463,13 @@ class EndRecordTest {
                 status.getSummary().getVerdict(),
                 status.getSummary().getCompleteUpTo(),
                 status.getSummary().getExperimentCount(),
-                CampaignClient.decodeFindings(status).stream()
-                        .map(Finding::id)
-                        .sorted()
-                        .toList());
+                listFindingIds(campaign));
+    }
+
+    private static List<String> listFindingIds(Campaign campaign) {
+        return CampaignClient.decodeFindings(campaign.getStatus(0).build()).stream()
+                .map(Finding::id)
+                .sorted()
+                .toList();
     }
 }
