@@ -171,6 +171,25 @@ class LaterRequestsIT extends CampaignTestBase {
         assertOutcome(judgeFaults(100, role, ONE_RUN + "settle_ms: 1", "error:store.get.refresh@1"), expectedOutcome);
     }
 
+    @ParameterizedTest
+    @CsvSource({"aging_value --slow, " + ExitCode.OK, "aging_value --slow --unhandled, " + ExitCode.FINDINGS})
+    void aCampaignInjectsTheFaultOfARefreshThatIsDueOnlyAfterMoreThanAWindow(String role, int expectedExitCode)
+            throws Exception {
+        Path file = writeServices(
+                formatVerdictService("front", role) + formatService("store", "leaf", 1) + "copies: 1\n" + ONE_RUN);
+        Files.writeString(file, Files.readString(file).replace("late_window_ms: 2000", "late_window_ms: 400"));
+
+        runLdfi(
+                        "run",
+                        "--services",
+                        file,
+                        "--max-faults=1",
+                        "--fault-kinds=error",
+                        "--output",
+                        directory.resolve("out"))
+                .assertExitCode(expectedExitCode);
+    }
+
     private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(expectedOutcome);
         assertThat(judgement.notes().flakiness()).isNull();

@@ -305,7 +305,7 @@ def serve_lazy_login(request: Request) -> int:
 def serve_aging_value(request: Request) -> int:
     """Refreshes a value that is 3 s old, and keeps the old one if that call fails, except with --unhandled.
 
-    Requests are quicker in every process after the first refresh.
+    Requests are quicker in every process after the first refresh. With --slow, the fourth request refreshes at the latest.
     """
     marker_path = Path(os.environ["COUNT_FILE"]).with_suffix(".refreshed")
     if time.monotonic() - state.setdefault("refresh_time", time.monotonic()) > 3:
@@ -313,7 +313,8 @@ def serve_aging_value(request: Request) -> int:
         marker_path.touch()
         with suppress() if "--unhandled" in sys.argv else suppress(OSError):
             call(STORE_URLS[0] + "/refresh", request.context)
-    time.sleep(0 if marker_path.exists() else 0.03)
+    if not marker_path.exists():
+        time.sleep(1.01 if "--slow" in sys.argv else 0.03)
     call_store(request)
     return 200
 

@@ -175,6 +175,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
     private boolean needsIdleRun(Baseline baseline) {
         Set<String> laterKeys = baseline.getLastRun().collectDistinctCalls().keySet();
         return (bed.hasRareCall
+                        || !baseline.rareRunIndexes().isEmpty()
                         || !laterKeys.containsAll(
                                 baseline.getFirstRun().collectDistinctCalls().keySet()))
                 && !bed.file.timing().lateWindow().isZero();
