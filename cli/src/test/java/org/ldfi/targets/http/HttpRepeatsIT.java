@@ -155,6 +155,45 @@ class HttpRepeatsIT extends HttpTargetTestBase {
     }
 
     @Test
+    void anInterruptedWindowGivesNoPassAndItsResumeRecordsTheLateCall() throws Exception {
+        AtomicInteger failedCallCount = new AtomicInteger();
+        AtomicBoolean hasLateCall = new AtomicBoolean();
+        services.addService("entry", "", call -> {
+            if (services.forwardCall(call, "a/x") != 200) {
+                failedCallCount.incrementAndGet();
+                if (hasLateCall.get()) {
+                    scheduleCall(call, "a/late");
+                }
+            }
+            return 200;
+        });
+        services.addService("a", "", call -> 200);
+        Path state = Files.createDirectory(directory.resolve("state"));
+        FakeCampaignLog log = new FakeCampaignLog();
+        String settings = "stateless: true\nrepeats: 1\nbuild_id: echo 1\nlate_window_ms: ";
+        try (TargetFactory interrupted = services.createFactory("path: /", settings + 600_000)) {
+            ProvisionalAnswers answers = interrupted.deferLateWork().orElseThrow();
+            answers.beginSearch(state, false);
+            interrupted.joinCampaign(log);
+            Future<Evidence> answer = services.executor.submit(() -> runExperiment(interrupted, "error:a.post.x@1"));
+            // The window follows the second run with the fault.
+            await().atMost(LONG_TIMEOUT).until(() -> failedCallCount.get() >= 2 || answer.isDone());
+            assertThatThrownBy(() -> answer.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+            answers.abortWork();
+
+            assertThatThrownBy(answer::get).hasMessageContaining("the services have been stopped");
+        }
+        hasLateCall.set(true);
+        TargetFactory resumed = services.createFactory("path: /", settings + 5000);
+        resumed.deferLateWork().orElseThrow().beginSearch(state, true);
+        resumed.joinCampaign(log);
+
+        assertThat(listAttempts(runExperiment(resumed, "error:a.post.x@1")))
+                .containsExactly("a.post.late@1=200", "a.post.x@1=503");
+    }
+
+    @Test
     void aLateCallCountsAlthoughItsCallerLeftADroppedCallOpen() throws Exception {
         AtomicBoolean hasLateCall = new AtomicBoolean();
         services.addService("entry", "", call -> {
