@@ -305,7 +305,8 @@ def serve_lazy_login(request: Request) -> int:
 def serve_aging_value(request: Request) -> int:
     """Refreshes a value that is 3 s old, and keeps the old one if that call fails, except with --unhandled.
 
-    Requests are quicker in every process after the first refresh. With --slow, the fourth request refreshes at the latest.
+    Requests are quicker in every process after the first refresh.
+    With --slow, the fourth request refreshes at the latest.
     """
     marker_path = Path(os.environ["COUNT_FILE"]).with_suffix(".refreshed")
     if time.monotonic() - state.setdefault("refresh_time", time.monotonic()) > 3:
