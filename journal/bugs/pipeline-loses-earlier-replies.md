@@ -7,6 +7,9 @@
   A count that is too high would let the faulted reply pass, so it is a lower bound: zero after `CLIENT REPLY` or `REPLCONF`, and reset by `COPY`.
   It also counts memcached's replies. `MongoReplyFramer` counts messages. `MysqlReplyFramer` counts first packets, since the end of a reply depends on negotiated capabilities.
 - **Test:** `PipelineFaultsTest`, `CommandCampaignIT`.
-- **Cost and limits:** A command that may get no reply is not counted: memcached's with the flag `q`, and `OP_COMPRESSED`, which hides `moreToCome`. Its reply is lost with the fault
-  (an expected failure in `PipelineFaultsTest`). A quiet command's reply need not name its key, so it cannot be attributed.
-  A binary MySQL row starts as an OK packet does, so a prepared statement's result of over 255 packets counts as several replies (an expected failure too).
+- **What failed:** The first fix counted no command that may get no reply: memcached's with the flag `q`, and `OP_COMPRESSED`, which hides `moreToCome`. `PendingReplies` now matches their
+  replies by what they echo: the key, the opaque token or `responseTo`. That fix also took a MySQL row that starts with 0 for an OK packet, so a result of over 255 packets
+  counted as several replies. The framer now tracks whether a result set is open. On memcached, MongoDB and MariaDB, a defect that needs two of three replies passed before and is found now,
+  and its correct twin passes.
+- **Cost and limits:** The reply to a quiet command without `k` or `O` cannot be attributed, so it is lost with the fault (an expected failure in `PipelineFaultsTest`).
+  A column definition can end the reply to a prepare, so a MySQL reply whose 256th packet is one counts as two.
