@@ -6,4 +6,4 @@
 - **Fix:** A WebSocket's handshake may have an earlier context. The case of the cursor is open.
 - **What failed:** Masking query values with a digit let that system pass. But it also took a request's untraced `/flags?wait=0` for the long poll `/flags?wait=20`, which gave a false pass. It was undone.
 - **Test:** `ProxyKnownIssuesTest` (an expected failure), `RunBoundaryTest.webSocketReconnectsWithAnEarlierTraceContext`.
-- **Limits:** Another call before the reconnection, as for a snapshot, still needs a trace context or `ignore`.
+- **Limits:** Another call before the reconnection, as for a snapshot, is [a coverage gap](snapshot-before-reconnection.md).

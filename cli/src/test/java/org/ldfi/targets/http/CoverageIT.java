@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.report.store.CampaignDirectory;
@@ -21,6 +24,8 @@ class CoverageIT {
     private static final Path PROGRAM =
             Path.of("cli/src/test/resources/org/ldfi/targets/http/coverage.py").toAbsolutePath();
     private static final String REQUEST = "request: {service: front, path: '/page?id=${run_id}'}\n";
+    private static final String PLAN_REQUESTS =
+            "request: {service: front, path: '/page?plan=${request.plan}'}\nrequests: [{plan: a}, {plan: b}]\nrepeats: 1\nsettle_ms: 5";
 
     @TempDir
     Path directory;
@@ -48,6 +53,44 @@ class CoverageIT {
 
         assertThat(run.assertExitCode(ExitCode.INCOMPLETE).out())
                 .containsIgnoringWhitespaces("(untested)", "coverage gap: store.post.events");
+    }
+
+    @Test
+    void requestsWithDifferentCallsLeaveNoGap() throws IOException {
+        runCampaign("plans", PLAN_REQUESTS, "error").assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void callThatOnlyFollowsAnotherRequestLeavesTheVerdictIncomplete() throws IOException {
+        CommandResult run = runCampaign("dependent-plans", PLAN_REQUESTS, "error");
+
+        assertThat(run.assertExitCode(ExitCode.INCOMPLETE).out())
+                .containsIgnoringWhitespaces("(untested)", "made the call store.get.artwork");
+    }
+
+    @Test
+    void snapshotBeforeAReconnectionIsAGapAndNoFinding() throws IOException {
+        CommandResult run = runCampaign("list-watch", REQUEST + "repeats: 1", "crash");
+
+        assertThat(run.assertExitCode(ExitCode.INCOMPLETE).out())
+                .containsIgnoringWhitespaces("(untested)", "store.get.snapshot follows a reconnection");
+    }
+
+    @Test
+    @ExpectedFailure
+    void snapshotBeforeAReconnectionIsNoFindingBesideAServiceWithoutStart() throws IOException {
+        try (ServerSocket server = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+            String service = "  other: {instances: [{upstream: " + server.getLocalPort() + "}]}\n";
+
+            runCampaign("list-watch", service + REQUEST + "repeats: 1", "crash").assertExitCode(ExitCode.INCOMPLETE);
+        }
+    }
+
+    @Test
+    void untracedSnapshotThatNoReconnectionCausesIsAFinding() throws IOException {
+        runCampaign("watch", REQUEST + "repeats: 1", "error").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).containsExactly("error:store.get.item@1");
     }
 
     @Test

@@ -12,6 +12,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 VARIANT = sys.argv[1]
 request_numbers = itertools.count(1)
 outbox: list[str] = []
+is_subscribed = threading.Event()
+served_plans: set[str] = set()
 
 
 def call_service(service: str, path: str, headers: dict[str, str], body: str | None = None) -> bool:
@@ -29,14 +31,34 @@ def relay_outbox() -> None:
         call_service("store", "/events", {}, outbox.pop() if outbox else "")
 
 
+def follow_changes() -> None:
+    """Reads a snapshot before each subscription; in the variant `watch`, only before the first."""
+    while True:
+        if (VARIANT == "watch" and is_subscribed.is_set()) or call_service("store", "/snapshot", {}):
+            connection = HTTPConnection(os.environ["STORE_0_ADDRESS"])
+            with suppress(OSError, HTTPException), closing(connection):
+                connection.request("GET", "/changes")
+                response = connection.getresponse()
+                is_subscribed.set()
+                response.read()
+        time.sleep(0.1)
+
+
 def handle_request(path: str, context: dict[str, str]) -> int:
     if path == "/item" and VARIANT == "callback":
         call_service("front", "/callback", context)
     if not path.startswith("/page"):
         return 404 if path == "/absent" else 200
     outbox.append("order 1")
-    if not call_service("store", "/item", context) and VARIANT == "unguarded":
-        return 500
+    if not call_service("store", "/item", context):
+        if VARIANT == "unguarded":
+            return 500
+        if VARIANT == "watch":
+            call_service("store", "/snapshot", {})
+    plan = path.partition("plan=")[2]
+    served_plans.add(plan)
+    if plan == "b" and (VARIANT == "plans" or "a" in served_plans):
+        call_service("store", "/artwork", context)
     if VARIANT == "batch" and next(request_numbers) % 6 == 0 and not call_service("store", "/flush", context):
         return 500
     return 200
@@ -45,6 +67,10 @@ def handle_request(path: str, context: dict[str, str]) -> int:
 class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.rfile.read(int(self.headers.get("Content-Length", "0")))
+        if self.path == "/changes":
+            self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: text/event-stream\r\n\r\n")
+            self.rfile.read()
+            return
         self.send_response(handle_request(self.path, {"traceparent": self.headers.get("traceparent", "")}))
         self.send_header("Content-Length", "0")
         self.end_headers()
@@ -54,4 +80,7 @@ class Handler(BaseHTTPRequestHandler):
 
 if VARIANT == "outbox" and os.environ["LDFI_INSTANCE"] == "front.0":
     threading.Thread(target=relay_outbox, daemon=True).start()
+if VARIANT.endswith("watch") and os.environ["LDFI_INSTANCE"] == "front.0":
+    threading.Thread(target=follow_changes, daemon=True).start()
+    is_subscribed.wait()
 ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler).serve_forever()

@@ -27,6 +27,7 @@ final class CopyDriver {
     private final TestBed bed;
     private final Trial trial;
     private final Baseline baseline;
+    private final boolean isOwnBaseline;
     private final Lease lease;
     private final SplittableRandom random;
 
@@ -39,6 +40,12 @@ final class CopyDriver {
     private boolean isIsolated;
 
     CopyDriver(Trial trial, Baseline baseline, Lease lease) {
+        this(trial, baseline, lease, true);
+    }
+
+    /** Unless {@code isOwnBaseline}, {@code baseline} belongs to another request than that of {@code trial}, so no calls are compared with it. */
+    CopyDriver(Trial trial, Baseline baseline, Lease lease, boolean isOwnBaseline) {
+        this.isOwnBaseline = isOwnBaseline;
         this.bed = trial.bed();
         this.trial = trial;
         this.baseline = baseline;
@@ -114,7 +121,7 @@ final class CopyDriver {
         if (mode == RunMode.RECOVERING && !hasBaselineStatuses(latestRun)) {
             degradedRequestNumber = requestCount;
         }
-        if (faults.size() == 0) {
+        if (faults.size() == 0 && isOwnBaseline) {
             if (latestRun.failure() == null) {
                 // A known call with a new value in its name is no rare call.
                 bed.names.learnMasks(baseline.getLastRun(), latestRun);

@@ -67,6 +67,9 @@ final class LateWorkWatch {
             if (bed.settleTimes.hasPassed(trial.experiment())) {
                 return;
             }
+            if (!bed.file.timing().lateWindow().isZero()) {
+                bed.otherRequests.recordBaselines(trial);
+            }
             List<Sample> samples = IntStream.range(0, bed.file.isStateless() ? 1 : 2)
                     .mapToObj(phase ->
                             new Sample(phase, phase == 0 ? baseline.getFirstRun() : baseline.getLastRun(), null))

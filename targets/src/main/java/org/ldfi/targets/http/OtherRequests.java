@@ -41,6 +41,34 @@ final class OtherRequests {
             Trial trial, Baseline baseline, Lease lease, RunMode mode, boolean awaitsReconnection)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Experiment experiment = trial.experiment();
+        for (Request request : listRequests(trial)) {
+            Trial other = Trial.beginTrial(
+                    bed,
+                    new Experiment(
+                            experiment.seed(),
+                            request,
+                            mode == RunMode.RECOVERING ? experiment.faults() : FaultSet.EMPTY));
+            // Recording a baseline needs a lease of its own, so it cannot happen here.
+            Baseline ownBaseline = other.knowledge().getBaselineSlot(other.deriveExperiment(FaultSet.EMPTY)).baseline;
+            Observation run = new CopyDriver(
+                            other, ownBaseline == null ? baseline : ownBaseline, lease, ownBaseline != null)
+                    .findFailingRequest(mode, awaitsReconnection);
+            if (run != null) {
+                return new FailedRequest(request, run);
+            }
+        }
+        return null;
+    }
+
+    /** Records the baselines of the requests that follow {@code trial}, which show their usual calls. The caller must hold no lease. */
+    void recordBaselines(Trial trial) throws TargetException, IOException, InterruptedException {
+        for (Request request : listRequests(trial)) {
+            BaselineRecorder.getBaseline(bed, new Experiment(trial.experiment().seed(), request, FaultSet.EMPTY));
+        }
+    }
+
+    private List<Request> listRequests(Trial trial) {
+        Experiment experiment = trial.experiment();
         List<Request> requests = Stream.concat(trial.knowledge().streamRequests(), sampledRequests.stream())
                 .sorted(Comparator.comparing(Request::toString))
                 .toList();
@@ -56,19 +84,7 @@ final class OtherRequests {
         if (requests.size() > MAX_REQUEST_COUNT) {
             bed.notices.add("each fault set was followed by only " + MAX_REQUEST_COUNT + " of the other requests");
         }
-        for (Request request : requests.subList(0, Math.min(requests.size(), MAX_REQUEST_COUNT))) {
-            Trial other = Trial.beginTrial(
-                    bed,
-                    new Experiment(
-                            experiment.seed(),
-                            request,
-                            mode == RunMode.RECOVERING ? experiment.faults() : FaultSet.EMPTY));
-            Observation run = new CopyDriver(other, baseline, lease).findFailingRequest(mode, awaitsReconnection);
-            if (run != null) {
-                return new FailedRequest(request, run);
-            }
-        }
-        return null;
+        return requests.subList(0, Math.min(requests.size(), MAX_REQUEST_COUNT));
     }
 
     int countConflicts() {

@@ -18,7 +18,8 @@ import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 /**
  * Tells apart the calls that carry no run's trace context, by watching a new system that serves no request. If that keeps
  * making a call, it is a <em>background</em> call, such as a poll, and is disregarded. If it makes the call and then stops, the
- * call belongs to the start, and runs wait for it. Any other was caused by a request whose context was lost. Thread-safe.
+ * call belongs to the start, and runs wait for it. If it makes the call once its connections are closed, the call is a coverage gap.
+ * Any other was caused by a request whose context was lost. Thread-safe.
  */
 final class UntracedCalls {
     /** Long enough for frequent polls. */
@@ -30,12 +31,21 @@ final class UntracedCalls {
     /** Covers the variation in the time of a start's last call. */
     private static final Duration START_MARGIN = Duration.ofSeconds(1);
 
+    /** Covers a reconnection delay of 5 s. */
+    private static final Duration RECONNECTION_WATCH_TIME = Duration.ofSeconds(6);
+
+    /** An infrequent poll may follow one reconnection by chance. */
+    private static final int RECONNECTION_COUNT = 2;
+
     /** For each call that is not background, how long an idle system was watched for it. */
     private final Map<String, Duration> watchTimesByCall = new HashMap<>();
 
     private final Set<String> backgroundCalls = new HashSet<>();
     /** Background calls that other processes have found. This one still watches an idle system, which shows their usual content. */
     private final Set<String> adoptedCalls = ConcurrentHashMap.newKeySet();
+
+    /** The calls that an idle system makes when it reconnects, such as the read of a snapshot before a subscription. */
+    private final Set<String> reconnectionCalls = ConcurrentHashMap.newKeySet();
 
     private final Invalidations invalidations;
     private final FailureLog failures;
@@ -85,7 +95,17 @@ final class UntracedCalls {
                     copy, unclassifiedCalls, Collections.max(List.of(MIN_WATCH_TIME, age.plus(age.dividedBy(2)))));
             throw new DisturbedRunException();
         }
-        return removeBackgroundCalls(names);
+        List<String> causedCalls = new ArrayList<>();
+        for (String name : removeBackgroundCalls(names)) {
+            if (reconnectionCalls.contains(name)) {
+                notices.add(
+                        RunNotes.GAP_PREFIX + "the call " + name
+                                + " follows a reconnection and has no trace context, so it got no faults. If no request depends on it, list its path under 'ignore'");
+            } else {
+                causedCalls.add(name);
+            }
+        }
+        return causedCalls;
     }
 
     private synchronized List<String> findUnclassifiedCalls(Collection<String> names, Duration age) {
@@ -119,9 +139,28 @@ final class UntracedCalls {
                 }
             }
         }
+        watchReconnections(copy, removeBackgroundCalls(names));
         for (String name : removeBackgroundCalls(names)) {
             addWatchedCall(name, arrivalTimesByCall.getOrDefault(name, List.of()), watchTime);
         }
+    }
+
+    /** Records the calls of {@code names} that the idle {@code copy} makes each time its connections are closed. */
+    private void watchReconnections(SystemCopy copy, List<String> names) throws InterruptedException {
+        if (!copy.listRestartableInstances().containsAll(copy.getDeployment().instances())) {
+            // Other clients may use those connections.
+            return;
+        }
+        Set<String> candidates = new HashSet<>(names);
+        for (int count = 0; count < RECONNECTION_COUNT && !candidates.isEmpty(); count++) {
+            if (!copy.getProxies().closeStandingConnections()) {
+                return;
+            }
+            copy.markUnhealthy();
+            Thread.sleep(RECONNECTION_WATCH_TIME.toMillis());
+            candidates.retainAll(copy.pollIdleCalls());
+        }
+        reconnectionCalls.addAll(candidates);
     }
 
     private synchronized void addWatchedCall(String name, List<Duration> arrivalTimes, Duration watchTime) {

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,6 +76,18 @@ public final class ProxyServer implements AutoCloseable {
      */
     public void setListening(String instance, boolean isListening) {
         getProxy(instance).setReady(isListening);
+    }
+
+    /** Closes the connections to each instance to which a caller keeps one between requests. Returns whether there were any. No run may have faults. */
+    public boolean closeStandingConnections() {
+        List<InstanceProxy> proxies = proxiesByInstance.values().stream()
+                .filter(proxy -> proxy.standingConnections.hasOpenConnection())
+                .toList();
+        for (InstanceProxy proxy : proxies) {
+            proxy.setCrashed(true).join();
+            proxy.setCrashed(false).join();
+        }
+        return !proxies.isEmpty();
     }
 
     /** Returns whether the proxies have been held up since {@code startNanos}, a value of {@link System#nanoTime}. */
