@@ -26,6 +26,12 @@ public final class RootVerdict {
         boolean isNamed(String verdict) {
             return (" " + ExceededMaximum.removeCounters(verdict) + " ").contains(" " + key + " ");
         }
+
+        /** Returns whether the result of this test determines that of {@code other}. */
+        boolean determinesResult(FinalTest other) {
+            return key.equals(other.key)
+                    && (result.equals(Results.TRUE) ? other.atLeast <= atLeast : other.atLeast >= atLeast);
+        }
     }
 
     private RootVerdict() {}
@@ -44,10 +50,17 @@ public final class RootVerdict {
             List<TraceNode> unordered = tests.stream()
                     .filter(test -> test.getStage() == source.getStage())
                     .toList();
-            return unordered.size() > 1
-                    ? refineCheck(
-                            cause, result, unordered.stream().map(FinalTest::of).toList())
-                    : ExceededMaximum.addCounter(cause, result);
+            if (unordered.size() > 1) {
+                return refineCheck(
+                        cause, result, unordered.stream().map(FinalTest::of).toList());
+            }
+            return ExceededMaximum.addCounter(
+                    addVerdict(
+                            cause,
+                            result,
+                            FinalTest.of(source),
+                            tests.stream().map(FinalTest::of).toList()),
+                    result);
         }
         // The client may have recovered from the failed call, so the result can be another defect than that call's.
         boolean isVerdict = !tests.isEmpty() || result.equals(Results.FINAL_CHECK_FAILED) || result.equals("invalid");
@@ -64,8 +77,10 @@ public final class RootVerdict {
     /** Returns the cause of a final check that ended with {@code verdict} after {@code tests}, which are in order and not empty. */
     public static Cause findCheckCause(String verdict, List<FinalTest> tests) {
         FinalTest last = tests.get(tests.size() - 1);
-        return tests.size() == 1 || last.isNamed(verdict)
-                ? last.toCause()
+        boolean namesOnlyLast = tests.stream()
+                .allMatch(test -> test.isNamed(verdict) == test.key().equals(last.key()));
+        return tests.size() == 1 || namesOnlyLast
+                ? addVerdict(last.toCause(), verdict, last, tests)
                 : refineCheck(last.toCause(), verdict, tests);
     }
 
@@ -74,7 +89,15 @@ public final class RootVerdict {
         return tests.stream()
                 .filter(test -> test.isNamed(result))
                 .max(Comparator.comparingInt(FinalTest::atLeast))
-                .map(test -> cause.refine(test.toCause()))
+                .map(test -> addVerdict(cause.refine(test.toCause()), result, test, tests))
                 .orElseGet(() -> cause.refine("", "final check", EvidenceChecker.removeNumbers(result)));
+    }
+
+    /** Adds {@code verdict} to the {@code cause} of {@code source} if another of {@code tests} may have decided it. The verdict of a mesh names the one that has. */
+    private static Cause addVerdict(Cause cause, String verdict, FinalTest source, List<FinalTest> tests) {
+        return ExceededMaximum.removeCounters(verdict).equals(ExceededMaximum.COUNTER_PREFIX + source.key())
+                        || tests.stream().allMatch(source::determinesResult)
+                ? cause
+                : ClientResult.addResult(cause, verdict);
     }
 }
