@@ -110,11 +110,13 @@ final class ReplayCommand extends Subcommand {
     private static boolean differsOnlyInCounts(FindingRecord finding, Judgement judgement) {
         String storedReason = maskNumbers(Secrets.maskCredentials(finding.reason()));
         String reason = maskNumbers(judgement.reason());
-        // A failure has come back even if a further failure follows it.
+        // A failure has come back even if a further failure joins it.
         String firstReason = reason.split(Results.LATER_CHECK_SEPARATOR, 2)[0];
         return judgement.isRealTime()
                 && (reason.equals(storedReason)
                         || firstReason.equals(storedReason)
+                        || reason.endsWith(Results.LATER_CHECK_SEPARATOR + storedReason)
+                        || reason.endsWith(" (" + storedReason + ")")
                         || firstReason.endsWith(" (" + storedReason + ")"));
     }
 

@@ -114,7 +114,7 @@ public final class ProblemGroups {
     public List<FindingRecord> sortByProblem(List<FindingRecord> findings) {
         List<FindingRecord> firstFindings = groupFindings(findings).values().stream()
                 .map(members -> members.get(0))
-                .sorted(Comparator.comparing(finding -> !getKey(finding).kind().isBrokenInvariant()))
+                .sorted(Comparator.comparing(finding -> !getKey(finding).isBrokenInvariant()))
                 .toList();
         return Stream.concat(firstFindings.stream(), findings.stream())
                 .distinct()
@@ -149,7 +149,7 @@ public final class ProblemGroups {
             problems.add(new Problem(
                     key.computeId(),
                     key.kind(),
-                    key.kind().isBrokenInvariant(),
+                    key.isBrokenInvariant(),
                     text.formatTitle(),
                     text.describeChange(),
                     members.stream().map(FindingRecord::id).toList(),

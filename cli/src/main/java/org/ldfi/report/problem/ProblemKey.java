@@ -108,6 +108,11 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
         return effect.startsWith("no response within");
     }
 
+    /** A failed check is a broken invariant also beside another failure, which gives the problem its kind. */
+    boolean isBrokenInvariant() {
+        return kind.isBrokenInvariant() || ("; " + result).contains(Results.LATER_CHECK_SEPARATOR);
+    }
+
     String computeId() {
         String digest = new Cause(Outcome.VIOLATION, service, subject, kind.name() + " " + detail)
                 .refineResult(result)

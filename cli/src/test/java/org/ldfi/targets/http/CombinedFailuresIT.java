@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.report.problem.ProblemGroups;
@@ -23,6 +23,7 @@ import org.ldfi.report.store.FindingRecord;
 class CombinedFailuresIT extends CampaignTestBase {
     private static final Path PROGRAM = Path.of("cli/src/test/resources/org/ldfi/targets/http/combined_failures.py")
             .toAbsolutePath();
+    private static final String VIOLATION = "order _ was charged twice";
 
     @Test
     void aViolationBesideALostTraceContextHasItsOwnId() throws IOException {
@@ -41,6 +42,41 @@ class CombinedFailuresIT extends CampaignTestBase {
         runEffects("monday", effects.replace("violation", "")).assertExitCode(ExitCode.FINDINGS);
         FindingRecord finding = readResult("monday").findings().get(0);
         assertThat(finding.reason()).doesNotContain("check");
+
+        FindingRecord combined = runWithAcceptance(finding, effects);
+
+        assertThat(combined.reason()).isEqualTo(finding.reason() + "; the check then failed: " + VIOLATION);
+        if (effects.equals("violation exit")) {
+            assertBothReplay(finding, combined);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"late exit, exited", "late untraced, trace context", "outage, a later request without faults fails"})
+    void anAcceptedViolationDoesNotCoverALaterFailure(String effects, String expectedReason) throws IOException {
+        runEffects("monday", "violation").assertExitCode(ExitCode.FINDINGS);
+        FindingRecord finding = readResult("monday").findings().get(0);
+        assertThat(finding.reason()).isEqualTo(VIOLATION);
+
+        FindingRecord combined = runWithAcceptance(finding, "violation " + effects);
+
+        assertThat(combined.reason()).contains(expectedReason).endsWith("; the check then failed: " + VIOLATION);
+        if (effects.equals("late exit")) {
+            assertBothReplay(finding, combined);
+        }
+    }
+
+    @Test
+    void aViolationThatTheChecksOfLaterRequestsSeeIsOneFailure() throws IOException {
+        runEffects("out", "wrong-total").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(readResult("out").findings())
+                .extracting(FindingRecord::reason)
+                .containsExactly("the total is wrong");
+    }
+
+    /** Returns the broken invariant that {@code effects} give in the night after {@code finding}, which is accepted with its problem. */
+    private FindingRecord runWithAcceptance(FindingRecord finding, String effects) throws IOException {
         String entry = "{id: '%s', reason: Known., owner: shop, expires: 2999-01-01}";
         Path accepted = Files.writeString(
                 directory.resolve("accepted.yaml"),
@@ -50,43 +86,34 @@ class CombinedFailuresIT extends CampaignTestBase {
                                 entry.formatted(ProblemGroups.computeOwnProblemId(finding)))
                         + "}");
 
-        runEffects("tuesday", effects, "--baseline=" + directory.resolve("monday"), "--accepted=" + accepted)
-                .assertExitCode(ExitCode.FINDINGS);
-
-        FindingRecord combined = readResult("tuesday").findings().get(0);
-        // A late violation may be seen before the other failure.
-        assertThat(combined.reason()).endsWith("was charged twice");
-        if (effects.equals("violation exit")) {
-            assertThat(combined.reason())
-                    .isEqualTo(finding.reason() + "; the check then failed: order _ was charged twice");
-            CommandResult.runLdfi("replay", directory.resolve("tuesday"), combined.id())
-                    .assertExitCode(ExitCode.OK);
-            CommandResult.runLdfi(
-                            "replay",
-                            directory.resolve("monday"),
-                            finding.id(),
-                            "--services",
-                            directory.resolve("system/services.yaml"))
-                    .assertExitCode(ExitCode.OK);
-        }
+        CommandResult result =
+                runEffects("tuesday", effects, "--baseline=" + directory.resolve("monday"), "--accepted=" + accepted);
+        result.assertExitCode(ExitCode.FINDINGS);
+        assertThat(result.out()).contains("Broken invariant.");
+        return readResult("tuesday").findings().get(0);
     }
 
-    @Test
-    @ExpectedFailure
-    void anExitAfterAFailedCheckIsReported() throws IOException {
-        runEffects("out", "violation exit-after-check");
-
-        assertThat(readResult("out").findings().get(0).reason()).contains("exited");
+    private void assertBothReplay(FindingRecord finding, FindingRecord combined) {
+        CommandResult.runLdfi("replay", directory.resolve("tuesday"), combined.id())
+                .assertExitCode(ExitCode.OK);
+        CommandResult.runLdfi(
+                        "replay",
+                        directory.resolve("monday"),
+                        finding.id(),
+                        "--services",
+                        directory.resolve("system/services.yaml"))
+                .assertExitCode(ExitCode.OK);
     }
 
-    /** The check reads the state through the service that has the {@code effects}. */
+    /** The check reads the state through the service that has the {@code effects}. If it used a proxy, a concurrent untraced call would count as its own. */
     private CommandResult runEffects(String outputName, String effects, String... options) throws IOException {
-        String services = """
+        String services =
+                """
                   front: {start: 'exec python3 -S %s %s'}
                   store: {start: 'exec python3 -S %1$s'}
                 copies: 1
-                expect: {command: '! (curl -sS "$FRONT_URL/violation?id=$LDFI_RUN_ID" 2>&1; echo) | grep -v "^ok"'}
-                """.formatted(PROGRAM, effects);
+                expect: {command: '! (curl -sS "$%3$s/violation?id=$LDFI_RUN_ID" 2>&1; echo) | grep -v "^ok"'}
+                """.formatted(PROGRAM, effects, effects.contains("untraced") ? "FRONT_UPSTREAM_URL" : "FRONT_URL");
         return runCampaign(
                 outputName,
                 services,

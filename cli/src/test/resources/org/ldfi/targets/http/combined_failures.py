@@ -10,7 +10,9 @@ from pathlib import Path
 from urllib.request import Request, urlopen
 
 HAS_OUTAGE = threading.Event()
+HAS_WRONG_TOTAL = threading.Event()
 LATE_WORK_DELAY_S = 0.5
+TIMERS_BY_FILE: dict[Path, threading.Timer] = {}
 
 
 def call_store(path: str, headers: dict[str, str]) -> None:
@@ -18,10 +20,11 @@ def call_store(path: str, headers: dict[str, str]) -> None:
 
 
 def apply_effects(effects: list[str], violation_file: Path) -> None:
-    """Applies `effects` in order. Those after "late" follow the response."""
+    """Applies `effects` in order. Those after "late" follow the first check of their run, however late that comes."""
     for count, effect in enumerate(effects, 1):
         if effect == "late":
-            threading.Timer(LATE_WORK_DELAY_S, apply_effects, [effects[count:], violation_file]).start()
+            timer = threading.Timer(LATE_WORK_DELAY_S, apply_effects, [effects[count:], violation_file])
+            TIMERS_BY_FILE[violation_file] = timer
             return
         if effect == "exit":
             os._exit(1)
@@ -29,6 +32,8 @@ def apply_effects(effects: list[str], violation_file: Path) -> None:
             call_store("/audit", {})
         elif effect == "outage":
             HAS_OUTAGE.set()
+        elif effect == "wrong-total":
+            HAS_WRONG_TOTAL.set()
         elif effect == "violation":
             violation_file.write_text(f"order a1{secrets.token_hex(6)} was charged twice")
 
@@ -39,8 +44,8 @@ class Handler(BaseHTTPRequestHandler):
         violation_file = Path(os.environ["LDFI_SCRATCH_DIRECTORY"], "violation-" + run_id)
         status = 503 if HAS_OUTAGE.is_set() and path == "/page" else 200
         body = violation_file.read_bytes() if violation_file.exists() else b"ok"
-        if path == "/violation" and violation_file.exists() and "exit-after-check" in sys.argv:
-            threading.Timer(3 * LATE_WORK_DELAY_S, os._exit, [1]).start()
+        if path == "/violation" and HAS_WRONG_TOTAL.is_set():
+            body = b"the total is wrong"
         if path == "/page":
             try:
                 call_store("/charge", {"traceparent": self.headers["traceparent"]})
@@ -50,6 +55,8 @@ class Handler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
+        if path == "/violation" and violation_file in TIMERS_BY_FILE:
+            TIMERS_BY_FILE.pop(violation_file).start()
 
 
 ThreadingHTTPServer(("127.0.0.1", int(os.environ["PORT"])), Handler).serve_forever()

@@ -247,7 +247,7 @@ final class ExperimentJudge {
         FailedResponseWatch failureWatch = new FailedResponseWatch(bed, lateWork, trial, baseline);
         if (late != null && (decision.isPass() || late.decision().flakiness() == null)) {
             bed.interference.addAnswer(trial.knowledge(), trial.experiment(), late.decision(), late.watch());
-            return failureWatch.addSkippedCheck(late.decision(), late.watch().mode());
+            return failureWatch.combineFailures(late.decision(), late.watch().mode());
         }
         for (Fault fault : runs.unfiredFaults()) {
             if (lateWork.delayedRuns.hasMissedFault(trial.experiment(), fault)) {

@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -23,8 +24,8 @@ import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 import org.ldfi.targets.http.RunExecutor.RunMode;
 
 /**
- * Follows a failed response by the window for late work. An exit, a failed check or a failed later request in that window is another
- * defect, which the acceptance of the response must not cover. A failure that has skipped the check gets such a window for the check alone.
+ * Follows a failed response or check by the window for late work. An exit, a failed check or a failed later request in that window is another
+ * defect, which the acceptance of the first must not cover. A failure that has skipped the check gets such a window for the check alone.
  */
 record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Baseline baseline) {
     /** Ends a watch whose runs keep being void. */
@@ -37,18 +38,34 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
                 throws DisturbedRunException, TargetException, IOException, InterruptedException;
     }
 
-    /** Returns {@code decision}, or the further failure that follows its failed response in {@code repeats} windows. */
+    /** Returns {@code decision}, or the further failure that follows its failed response or check in {@code repeats} windows. */
     Decision refineDecision(Decision decision) throws TargetException, IOException, InterruptedException {
         int phase = decision.sample().phase();
-        Decision further = decision.flakiness() != null
-                        || !needsWatch(decision.sample().run())
+        Decision further = !needsWatch(decision, Results.FAIL, OutcomeCheck.NO_RESPONSE)
                 ? null
                 : repeatWindow(phase, (lease, isWholeSystem) -> findFurtherFailure(lease, phase, isWholeSystem));
-        return addSkippedCheck(Objects.requireNonNullElse(further, decision), RunMode.JUDGED);
+        return combineFailures(Objects.requireNonNullElse(further, decision), RunMode.JUDGED);
+    }
+
+    /** A failed check and a failure that skips the check hide each other. Returns {@code decision}, from a run of {@code mode}, with both. */
+    Decision combineFailures(Decision decision, RunMode mode)
+            throws TargetException, IOException, InterruptedException {
+        Decision checked = addSkippedCheck(decision, mode);
+        if (!needsWatch(checked, Results.CHECK_FAILED)) {
+            return checked;
+        }
+        int phase = checked.sample().phase();
+        Decision further =
+                repeatWindow(phase, (lease, isWholeSystem) -> findFailureAfterCheck(lease, phase, mode, isWholeSystem));
+        return further == null
+                ? checked
+                : appendCheck(
+                        further.sample(),
+                        Objects.requireNonNull(checked.sample().run().failure()));
     }
 
     /** If the failure of {@code decision}, in a run of {@code mode}, came before the last check, adds the violation that this check reports. */
-    Decision addSkippedCheck(Decision decision, RunMode mode)
+    private Decision addSkippedCheck(Decision decision, RunMode mode)
             throws TargetException, IOException, InterruptedException {
         Sample sample = decision.sample();
         Failure failure = sample.run().failure();
@@ -66,11 +83,16 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         if (checkFailure == null || failure.reason().endsWith(": " + checkFailure.reason())) {
             return decision;
         }
-        // Another run may see the violation first, and then no other late failure than an exit. Both need one id.
-        if (!failure.isExit() && !failure.reason().contains(Results.LATER_CHECK_SEPARATOR)) {
+        // The reason of a later request may hold its own check. The window after the violation repeats that request
+        // without it.
+        if (!failure.isUntraced() && !failure.reason().contains(Results.LATER_CHECK_SEPARATOR)) {
             return Objects.requireNonNull(violation);
         }
-        Failure combined = failure.withLaterCheck(checkFailure);
+        return appendCheck(sample, checkFailure);
+    }
+
+    private static Decision appendCheck(Sample sample, Failure checkFailure) {
+        Failure combined = Objects.requireNonNull(sample.run().failure()).withLaterCheck(checkFailure);
         return new Decision(new Sample(sample.phase(), sample.run().withFailure(combined), sample.voidCause()), null);
     }
 
@@ -126,10 +148,12 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
     }
 
     /** A hung handler allows no later request. Without state and without a check, a failed response leaves nothing to find. */
-    private boolean needsWatch(Observation run) {
+    private boolean needsWatch(Decision decision, String... watchedResults) {
+        Observation run = decision.sample().run();
         Failure failure = run.failure();
-        return failure != null
-                && (Results.FAIL.equals(failure.result()) || OutcomeCheck.NO_RESPONSE.equals(failure.result()))
+        return decision.flakiness() == null
+                && failure != null
+                && Arrays.asList(watchedResults).contains(failure.result())
                 && !run.hasHung()
                 && !bed.file.timing().lateWindow().isZero()
                 && (!bed.file.isStateless() || bed.file.expectation().command() != null);
@@ -157,14 +181,53 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         if (failure != null) {
             return addResponse(run.withFailure(failure), run);
         }
+        Observation laterRun = findFailingRequest(driver, lease, RunMode.JUDGED);
+        return laterRun == null ? null : addResponse(run.withLaterFailure(laterRun), run);
+    }
+
+    /** Runs the experiment on a new system, and returns that run with the exit, untraced call or failed later response of its window, or null. */
+    private @Nullable Observation findFailureAfterCheck(Lease lease, int phase, RunMode mode, boolean isWholeSystem)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        CopyDriver driver = new CopyDriver(trial, baseline, lease);
+        driver.restartInPhase(phase, isWholeSystem);
+        lease.copy().discardIdleMessages();
+        Observation run = executeFailingRun(driver, mode);
+        Failure firstFailure = run.failure();
+        if (firstFailure != null && firstFailure.isUntraced()) {
+            return run;
+        }
+        if (!lease.copy().isHealthy()) {
+            return null;
+        }
+        trial.awaitTime(bed.file.timing().lateWindow());
+        Set<String> idleCalls = lease.copy().pollIdleCalls();
+        // As within a run, a failed response takes precedence over a call without trace context.
+        Failure failure = bed.executor.findUntracedFailure(lease, null, run.isFinalFailure() ? Set.of() : idleCalls);
+        trial.checkCurrent();
+        if (failure != null) {
+            return run.withFailure(failure);
+        }
+        Observation laterRun = findFailingRequest(driver, lease, RunMode.UNCHECKED);
+        return laterRun == null ? null : run.withLaterFailure(laterRun);
+    }
+
+    /** The experiment is known to fail, so a judged run need not await the repair of its check. */
+    private Observation executeFailingRun(CopyDriver driver, RunMode mode)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        return driver.executeRun(trial.experiment().faults(), mode == RunMode.JUDGED ? RunMode.PROBING : mode);
+    }
+
+    /** Sends the request of the trial and then the other requests, all without faults. Returns the first that fails, or null. */
+    private @Nullable Observation findFailingRequest(CopyDriver driver, Lease lease, RunMode mode)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
         boolean awaitsReconnection = driver.closesConnections() || bed.hasIdleFailure;
-        Observation laterRun = driver.findFailingRequest(RunMode.JUDGED, awaitsReconnection);
+        Observation laterRun = driver.findFailingRequest(mode, awaitsReconnection);
         if (laterRun == null && driver.hasRestartableState()) {
             OtherRequests.FailedRequest other =
-                    bed.otherRequests.findFailedRequest(trial, baseline, lease, RunMode.JUDGED, awaitsReconnection);
+                    bed.otherRequests.findFailedRequest(trial, baseline, lease, mode, awaitsReconnection);
             laterRun = other == null ? null : other.run();
         }
-        return laterRun == null ? null : addResponse(run.withLaterFailure(laterRun), run);
+        return laterRun;
     }
 
     /** Runs the experiment on a new system, and its check after the window, whatever fails before. The check may need an instance that exits. */
@@ -172,8 +235,7 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         CopyDriver driver = new CopyDriver(trial, baseline, lease);
         driver.restartInPhase(phase, isWholeSystem);
-        Observation run =
-                driver.executeRun(trial.experiment().faults(), mode == RunMode.JUDGED ? RunMode.PROBING : mode);
+        Observation run = executeFailingRun(driver, mode);
         Set<String> restartedNames = new HashSet<>();
         for (Duration elapsed = Duration.ZERO; ; elapsed = elapsed.plus(Trial.POLL_INTERVAL)) {
             CrashRecovery.restartExitedInstances(lease.copy(), restartedNames);

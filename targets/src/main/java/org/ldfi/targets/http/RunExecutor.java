@@ -93,6 +93,9 @@ final class RunExecutor {
         /** A request without faults that directly follows faults. It may have any status that is accepted under faults. */
         RECOVERING,
 
+        /** As {@link #JUDGED}, but without the check, which may still see the violation of an earlier run. */
+        UNCHECKED,
+
         /** Its failure decides nothing, so a failed check is not repeated. */
         PROBING,
 
@@ -193,9 +196,10 @@ final class RunExecutor {
                     run.getId(),
                     transcript.getLastResponse(),
                     isFirstRequest);
-            if (failure == null
-                    || failure.equals(transcript.failure())
-                    || (faults.size() > 0 && failure.isUntraced() && !failure.isExit())) {
+            if (mode != RunMode.UNCHECKED
+                    && (failure == null
+                            || failure.equals(transcript.failure())
+                            || (faults.size() > 0 && failure.isUntraced() && !failure.isExit()))) {
                 // Accepting a failed response or a lost trace context must not also accept the state that it leaves.
                 checkFailure = crashRecovery.runCheck(checks, runCheck);
             }
