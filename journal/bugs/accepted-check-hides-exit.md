@@ -1,11 +1,18 @@
-# An accepted failed check hides a later exit or outage (open)
+# An accepted failed check hid a later exit or outage
 
 Found by an independent model tester.
 
 **How it showed.** The same faults now also ended a process, and the night exited with 0. 0.3.0 reported the exit.
 
-**Cause.** A failed check decides its set, and `FailedResponseWatch.needsWatch` gives it no window.
+**Cause.** A failed check decided its set, and `FailedResponseWatch` gave it no window.
 
-**Fix.** **Open**, and not tried. That window needs a run whose check has passed.
+**Fix.** Such a set runs again on a new system, with a window and later requests. An exit, a call without trace context or a failed later response is joined with the
+check's reason, just as if it had come first, so both orders give one id. The later requests skip their checks: a check of global state would report the same violation again.
+`ProblemKey` ranked such a pair by its exit alone; it is now a broken invariant.
 
-**Test.** `CombinedFailuresIT.anExitAfterAFailedCheckIsReported` is the expected failure.
+**Tests.** `CombinedFailuresIT.anAcceptedViolationDoesNotCoverALaterFailure`, and `aViolationThatTheChecksOfLaterRequestsSeeIsOneFailure` as its control. The late effects of that
+fixture now start from the first check, so load cannot reorder them. One window under load missed the untraced call, probably because a call during a check that uses a proxy counts as the check's own. Those cases now bypass the proxy.
+
+**Cost.** One more restart and window for each set with a failed check, or `repeats` of them if a further failure shows.
+
+**Limit.** The window follows one run whose faults have ended. A further defect that needs several such runs, or that only a later request's check sees, stays behind the first finding.

@@ -11,5 +11,3 @@ Found by an independent model tester.
 **Test.** `AcceptanceScopeTest.acceptedVerdictOfAFinalCheckDoesNotCoverAnotherAfterTheSameLastTest`.
 
 **Cost.** Such findings get new ids, with the old one as a former id.
-
-**Open.** Verdicts that both name the last tested counter, as "more charges than orders" and "more emails than orders", still share an id (`RootVerdictTest`). No fix was tried.
