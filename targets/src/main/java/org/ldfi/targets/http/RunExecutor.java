@@ -196,11 +196,7 @@ final class RunExecutor {
                     run.getId(),
                     transcript.getLastResponse(),
                     isFirstRequest);
-            if (mode != RunMode.UNCHECKED
-                    && (failure == null
-                            || failure.equals(transcript.failure())
-                            || (faults.size() > 0 && failure.isUntraced() && !failure.isExit()))) {
-                // Accepting a failed response or a lost trace context must not also accept the state that it leaves.
+            if (mode != RunMode.UNCHECKED && needsCheck(failure, transcript, faults)) {
                 checkFailure = crashRecovery.runCheck(checks, runCheck);
             }
             Failure exit = checkFailure == null ? null : findUntracedFailure(lease, null, List.of());
@@ -231,6 +227,13 @@ final class RunExecutor {
         }
         copy.setLatestCheck(runCheck, Objects.equals(failure, transcript.failure()));
         return createObservation(transcript, faults, failure);
+    }
+
+    /** Accepting a failed response or a lost trace context must not also accept the state that it leaves. */
+    private static boolean needsCheck(@Nullable Failure failure, Transcript transcript, FaultSet faults) {
+        return failure == null
+                || failure.equals(transcript.failure())
+                || (faults.size() > 0 && failure.isUntraced() && !failure.isExit());
     }
 
     private Observation createObservation(Transcript transcript, FaultSet faults, @Nullable Failure failure) {
