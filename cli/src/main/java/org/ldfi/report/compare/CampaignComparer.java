@@ -23,6 +23,7 @@ import org.ldfi.report.compare.Comparison.Status;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.StopReason;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -83,12 +84,29 @@ public final class CampaignComparer {
                             ? createNewChange(finding, baselineCoverage)
                             : earlier.createSuccessor(Status.ONGOING, finding, "", false));
         }
+        if (result.stopReason() != StopReason.COMPLETE) {
+            keepFormerFindings(presentIds);
+        }
         absentChangesById.keySet().removeAll(presentIds);
         if (!absentChangesById.isEmpty()) {
             FailingSetDiagram sets = current.readFailingSets();
             sets.countSets((label, size, count) -> failingSetIds.add(label.findingId()));
             absentChangesById.values().forEach(change -> recordMaskingId(change.finding(), sets, options.requests()));
         }
+    }
+
+    /** A finding of an earlier release among {@code presentIds} may also stand for defects that this campaign has not reached. */
+    private void keepFormerFindings(Set<String> presentIds) {
+        List<String> currentIds =
+                result.findings().stream().map(FindingRecord::id).toList();
+        absentChangesById.forEach((id, earlier) -> {
+            if (earlier.finding().cause().hasEarlierFormat() && presentIds.contains(id) && !currentIds.contains(id)) {
+                presentChanges.add(withStatus(
+                        earlier,
+                        Status.UNKNOWN,
+                        "This former id may also stand for findings that this campaign has not reached."));
+            }
+        });
     }
 
     /** Compares the campaigns. Reruns come from {@code current}'s stored comparison, or else from {@code rerunner}. */

@@ -81,6 +81,22 @@ class UpgradedNightsTest {
     }
 
     @Test
+    void incompleteFirstNightKeepsTheFormerIdForTheRestOfASplitFinding() {
+        Run second = runNight(
+                "second",
+                MESH,
+                "--baseline",
+                STORED_NIGHT,
+                "--fault-kinds=drop-request",
+                "--search=whole-run",
+                "--max-experiments=2");
+        Run third = runNight("third", MESH, "--baseline", second.path());
+
+        assertNight(second, ExitCode.INCOMPLETE, "0 new, 1 ongoing");
+        assertNight(third, ExitCode.OK, "0 new, 2 ongoing, 0 unknown, 0 resolved");
+    }
+
+    @Test
     void ambiguousEntryMustBeRenewedWithoutABaseline() {
         Run night = runNight("second", addDefect(MESH.replace(REQUIRED_CALL, "{}")));
 
