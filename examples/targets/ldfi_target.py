@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+from urllib.parse import unquote, urlsplit
 
 STANDARD_ROOTS = [
     Path(sysconfig.get_path(name, vars={"platbase": sys.base_exec_prefix})).resolve()
@@ -22,6 +23,11 @@ CREATED_PATHS: list[str] = []
 
 def record_open(event: str, arguments: tuple[Any, ...]) -> None:
     """An audit hook. The `arguments` of the event "open" are a path or descriptor, a mode and flags."""
+    if event == "sqlite3.connect":
+        name = os.fsdecode(arguments[0])
+        name = unquote(urlsplit(name).path) if name.startswith("file:") else name
+        if name not in ("", ":memory:"):
+            record_open("open", (name, None, os.O_RDWR | os.O_CREAT))
     if event not in ("open", "os.mkdir") or isinstance(arguments[0], int):
         return
     path = str(Path(os.fsdecode(arguments[0])).absolute())

@@ -197,7 +197,7 @@ public final class BuildWatch {
         Set<Path> openOutputs = Descriptors.listWrittenFiles(
                 ProcessHandle.current().descendants().toList());
         NamedPaths.findPaths(commands).forEach((name, path) -> {
-            if (isInput(path) && !openOutputs.contains(path)) {
+            if (isInput(path) && !openOutputs.contains(NamedPaths.resolveLinks(path))) {
                 namedChecksums.put(
                         name,
                         watchedFiles.computeIfAbsent(path, FileChecksum::new).getValue());

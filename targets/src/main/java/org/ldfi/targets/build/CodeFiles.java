@@ -26,8 +26,10 @@ final class CodeFiles {
     private static final Pattern CODE_NAME = Pattern.compile(
             "[^.]+|(config|package|appsettings).*\\.json|pom\\.xml|.*\\.(py|[cm]?js|ts|[jw]ar"
                     + "|class|java|kt|scala|go|rs|rb|php|pl|cs|dll|so|c|cc|cpp|h|exs?|beam|lua|sh|sql|conf|ya?ml|toml|ini|properties|env)");
+    /** A coordinator rewrites its {@code raft-meta.conf} in each term. */
     private static final Pattern SKIPPED_NAME =
-            Pattern.compile("\\.(?!env).*|node_modules|__pycache__|(services|accepted).*\\.ya?ml");
+            Pattern.compile("\\.(?!env).*|node_modules|__pycache__|raft-meta\\.conf|(services|accepted).*\\.ya?ml");
+
     private static final Pattern CONFIGURATION_NAME =
             Pattern.compile(".*\\.(json|csv|conf|ya?ml|toml|ini|properties|env)");
 

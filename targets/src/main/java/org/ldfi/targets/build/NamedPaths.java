@@ -1,6 +1,7 @@
 package org.ldfi.targets.build;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,8 +25,8 @@ final class NamedPaths {
     /** Splits a word such as {@code --config=a.json}, a class path, or a nested command. */
     private static final Pattern PATH_SEPARATOR = Pattern.compile("[\\p{ASCII}&&[^\\w./+@-]]+");
 
-    /** These files change by themselves, and link to the directories of every process. */
-    private static final Pattern KERNEL_PATH = Pattern.compile("/(proc|sys)(/.*)?");
+    /** These files change by themselves, and link to the directories and output streams of every process. */
+    private static final Pattern KERNEL_PATH = Pattern.compile("/(proc|sys|dev/(fd|std(in|out|err)))(/.*)?");
 
     private NamedPaths() {}
 
@@ -37,11 +38,25 @@ final class NamedPaths {
                 // Unlike Path, File accepts a word that the locale cannot encode.
                 File file = new File(resolveName(command.workingDirectory().toString(), name));
                 if (isPossibleInput(name, file)) {
-                    pathsByName.put(name, file.toPath().normalize());
+                    pathsByName.put(name, normalizePath(file.toPath()));
                 }
             }
         }
         return pathsByName;
+    }
+
+    /** Keeps a {@code ..} after a symbolic link. No link is resolved, since a deployment may change it. */
+    private static Path normalizePath(Path path) {
+        return resolveLinks(path).equals(resolveLinks(path.normalize())) ? path.normalize() : path;
+    }
+
+    /** Returns the real path of {@code path}, or {@code path} itself if it does not exist. */
+    static Path resolveLinks(Path path) {
+        try {
+            return path.toRealPath();
+        } catch (IOException e) {
+            return path;
+        }
     }
 
     static boolean isPossibleInput(String name, File file) {

@@ -54,6 +54,7 @@ class BuildWatchTest {
         "target/lib/a.jar, true, false",
         "target/surefire/booter.jar, false, false",
         "system/accepted.yml, false, false",
+        "system/cluster/nodes/coordinator-1/raft-meta.conf, false, false",
         "system/run.log, false, false",
         "system/errors.txt, false, false",
         "code/other.py, false, false",
@@ -88,9 +89,22 @@ class BuildWatchTest {
 
     @Test
     void kernelFilesAreNoPartOfABuild() {
-        ShellCommand command = new ShellCommand("grep -ls x /proc/$pid/cmdline /proc/uptime", Path.of("/absent"));
+        ShellCommand command = new ShellCommand(
+                "grep -ls x /proc/$pid/cmdline /proc/uptime /dev/stdout /dev/fd/2", Path.of("/absent"));
 
         assertThat(NamedPaths.findPaths(List.of(command))).isEmpty();
+    }
+
+    @Test
+    void aFileIsNamedAlsoThroughTheParentOfALinkedDirectory() throws IOException {
+        Path file = writeOldFile("releases/rules.txt");
+        Files.createSymbolicLink(directory.resolve("current"), Files.createDirectory(directory.resolve("releases/1")));
+        BuildWatch watch = createWatch("cd current && run ../rules.txt");
+        watch.checkBuild(false);
+
+        Files.writeString(file, "newer");
+
+        assertThat(hasChanged(watch)).isTrue();
     }
 
     @Test
@@ -123,11 +137,12 @@ class BuildWatchTest {
     }
 
     @ParameterizedTest
-    @CsvSource({">>, false", "<, true"})
-    void aFileThatTheTargetHoldsOpenIsAnInputUnlessItIsOpenForWriting(String redirection, boolean isInput)
+    @CsvSource({">>, trace.jsonl, false", ">>, current/trace.jsonl, false", "<, trace.jsonl, true"})
+    void aFileThatTheTargetHoldsOpenIsAnInputUnlessItIsOpenForWriting(String redirection, String name, boolean isInput)
             throws IOException {
         Path file = writeOldFile("trace.jsonl");
-        BuildWatch watch = createWatch("run trace.jsonl");
+        Files.createSymbolicLink(directory.resolve("current"), directory);
+        BuildWatch watch = createWatch("run " + name);
         try (ProcessTree target = ProcessTree.start(
                 new ProcessBuilder("sh", "-c", "exec 3" + redirection + file + "; echo; read -r line"))) {
             target.getProcess().inputReader().readLine();
@@ -206,6 +221,22 @@ class BuildWatchTest {
 
         assertThat(builder.redirectErrorStream(true).start().inputReader().lines())
                 .containsExactly("{\"read_files\": [\"" + optionalFile + "\"]}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "file:%s?mode=ro"})
+    void thePythonLibraryReportsADatabaseFile(String databaseName) throws Exception {
+        Path file = Files.createFile(directory.resolve("settings.db"));
+        ProcessBuilder builder = new ProcessBuilder("python3", "-B", "-c", """
+                import sqlite3, sys, ldfi_target
+                for name in (":memory:", "", sys.argv[1]):
+                    sqlite3.connect(name, uri=True).close()
+                ldfi_target.write_answer({})
+                """, databaseName.formatted(file));
+        builder.environment().put("PYTHONPATH", "examples/targets");
+
+        assertThat(builder.redirectErrorStream(true).start().inputReader().lines())
+                .containsExactly("{\"read_files\": [\"" + file + "\"]}");
     }
 
     private BuildWatch createWatch(String command) {
