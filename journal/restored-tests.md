@@ -4,7 +4,7 @@ A model listed them from the commit history. ff197454 restored some; these are t
 
 | test | what was done |
 | --- | --- |
-| `GrpcCampaignIT` | `timeout_ms` is 2,000 again. It has had `repeats: 1` since it was written (d5a658de). |
+| `GrpcCampaignIT` | `timeout_ms` is 2,000 again. It has had `repeats: 1` since it was written (d5a658de). No race was found: 24 of 24 runs passed, with up to 18 at once on three cores, and so did six whose first call was delayed by 1.5 to 12 s. |
 | `RejoinIT` | After the refused repairs, the first report must show the wait again, with no polling. It keeps the assertion from bb745bc that no node is active. That report may name a second silent peer, as it does after one probe of over 2 s. The exact reason must then hold for 4 s, with unchanged processes, terms and logs. |
 | `InferredSearchTest` | The two joins that 01fa918 cut to 8 calls have 30 and 13 again. They take 22 s and 2 s on three busy cores. |
 | `CoordinatorProcessIT` | Unchanged, because bb745bc restored the original pause. When the test was written (ad6066e9), it paused the leader for one report, which took 3 s. ac3c1087 and 88d66760 made an unanswered report take 9 s and then 21 s. Ratis is meant to step down after 10 s, so that version was wrong. The test guards against a threshold of 1 s, which 3 s exceed. |

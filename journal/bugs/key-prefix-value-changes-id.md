@@ -13,4 +13,4 @@ Found by an independent model tester.
 **Test.** `TableNamesTest`, `CommandCampaignIT.commandsOnDifferentTablesGiveDifferentFindings`.
 
 **Limits.** `alice:17` still has an id for each user, and so does a name that is no attribute (an expected failure in `TableNamesTest`). If an attribute selects between `cart:items` and `price:items`,
-they have one table.
+they have one table (an expected failure too).

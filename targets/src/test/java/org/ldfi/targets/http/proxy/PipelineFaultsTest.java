@@ -216,6 +216,12 @@ class PipelineFaultsTest {
         assertEarlierMysqlReplyArrives("reset", command, payloads);
     }
 
+    @Test
+    @ExpectedFailure
+    void earlierMysqlReplyWithOver255ColumnsArrives() throws IOException {
+        mysqlRowIsToldFromAnOkPacket("query", "count 300*column eof eof");
+    }
+
     private void assertEarlierMysqlReplyArrives(String kind, String command, List<String> payloads) throws IOException {
         String ok = MYSQL_PAYLOADS.get("ok");
         passText(handler, caller, formatMysql(0, "\n8.0\0"));

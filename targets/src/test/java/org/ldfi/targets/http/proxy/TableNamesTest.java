@@ -60,6 +60,13 @@ class TableNamesTest {
     }
 
     @Test
+    @ExpectedFailure
+    void prefixesThatAnAttributeSelectsAreDifferentTables() {
+        assertThat(readTable("get", "get cart:items", new Request(Map.of("view", "cart"))))
+                .isNotEqualTo(readTable("get", "get price:items", new Request(Map.of("view", "price"))));
+    }
+
+    @Test
     void mongoCommandHasItsCollection() {
         String header = "\0".repeat(12) + "\335\7" + "\0".repeat(11);
 
