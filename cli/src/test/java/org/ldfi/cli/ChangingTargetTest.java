@@ -100,6 +100,30 @@ class ChangingTargetTest {
     }
 
     @Test
+    void aCampaignResumesOverItsOwnCacheButNotOverAnAddedInput() throws IOException {
+        Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+        Path script = Files.writeString(
+                Files.createDirectory(directory.resolve("target")).resolve("main.py"), """
+                from pathlib import Path
+                from ldfi_plain import serve_handlers
+
+                cache = Path("%s", "cache")
+                if not cache.exists():
+                    cache.touch()
+                for path in cache.parent.iterdir():
+                    path.read_text()
+
+                def run_client(client):
+                    client.call_instance("pay", "bank.0", 50)
+                    return "pass"
+
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"})
+                """.formatted(dataDirectory));
+
+        assertResumesUntilChange("PYTHONPATH=examples/targets python3 -B " + script, dataDirectory.resolve("override"));
+    }
+
+    @Test
     void aCampaignDoesNotResumeOverAChangedFileThatOnlyARunWithFaultsHasRead() throws IOException {
         Path file = Files.writeString(directory.resolve("fallback.dat"), "1");
         Path script = Files.writeString(

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -145,6 +146,23 @@ public final class BuildWatch {
     public synchronized void setReadListener(Consumer<Map<String, String>> listener) {
         readListener = listener;
         listener.accept(readChecksums);
+    }
+
+    /** Returns the files that the target has read, and that were created, moved or changed after the last write to {@code referenceFile}. */
+    public synchronized List<String> listNewerReadFiles(Path referenceFile) {
+        long referenceTimeMs = referenceFile.toFile().lastModified();
+        return readChecksums.keySet().stream()
+                .filter(path -> new File(path).exists() && readChangeTimeMs(Path.of(path)) > referenceTimeMs)
+                .toList();
+    }
+
+    /** Unlike the modification time, a copy cannot preserve the time of the last status change. */
+    private static long readChangeTimeMs(Path path) {
+        try {
+            return ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
+        } catch (IOException e) {
+            return Long.MAX_VALUE;
+        }
     }
 
     public static String computeChecksum(String path) {
