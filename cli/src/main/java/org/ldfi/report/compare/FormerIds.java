@@ -83,6 +83,12 @@ final class FormerIds {
 
     /** Returns whether {@code rerun}, of the experiment that an earlier release stored as {@code earlier}, shows the same defect. */
     boolean isRenamedRerun(FindingRecord earlier, FindingRecord rerun) {
+        // No single run has the id that the inferred search gave it, not even as a former id.
+        if (earlier.cause().hasEarlierFormat()
+                && isSameRun(earlier, rerun)
+                && earlier.reason().equals(rerun.reason())) {
+            return true;
+        }
         return isSuccessor(earlier, rerun)
                 && (isSameRun(earlier, rerun)
                         || hasSameOrigin(earlier, rerun, UnaryOperator.identity())
