@@ -115,6 +115,7 @@ final class ReplayCommand extends Subcommand {
         return judgement.isRealTime()
                 && (reason.equals(storedReason)
                         || firstReason.equals(storedReason)
+                        || reason.startsWith(storedReason + Results.FALLBACK_SEPARATOR)
                         || reason.endsWith(Results.LATER_CHECK_SEPARATOR + storedReason)
                         || reason.endsWith(" (" + storedReason + ")")
                         || firstReason.endsWith(" (" + storedReason + ")"));

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
@@ -292,6 +293,25 @@ class AcceptanceScopeTest {
         reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS);
         assertThat(listFindingIds(tuesday))
                 .isEqualTo(listFindingIds(runCommand("whole", program.formatted("charges"), "whole-run")));
+    }
+
+    @Test
+    @ExpectedFailure
+    void acceptedBrokenFallbackOfACommandDoesNotCoverAnother() {
+        String program = """
+                from ldfi_plain import serve_handlers
+
+                def run_client(context):
+                    has_page = any(context.call_instance(name, name + ".0", 50) == "ok" for name in ("cache", "%s"))
+                    return "pass" if has_page else "no page"
+
+                serve_handlers({"client": run_client, "cache": lambda _: "ok", "pricing": lambda _: "error", "stock": lambda _: "error"})
+                """;
+        Run monday = runCommand("monday", program.formatted("pricing"), "whole-run");
+
+        Run tuesday = runCommand("tuesday", program.formatted("stock"), "whole-run");
+
+        reportWithAcceptances(tuesday, monday).assertExitCode(ExitCode.FINDINGS);
     }
 
     /** Reports {@code run} against {@code baseline}, with all findings and problems of that baseline accepted. */

@@ -79,6 +79,27 @@ class FailedResponsesIT {
     }
 
     @Test
+    void twoBrokenFallbacksOfOneCallAreTwoFindings() {
+        assertThat(runCampaign("fallback-pricing")
+                        .readResult()
+                        .findings()
+                        .get(0)
+                        .id())
+                .isNotEqualTo(runCampaign("fallback-stock")
+                        .readResult()
+                        .findings()
+                        .get(0)
+                        .id());
+    }
+
+    @Test
+    void callThatAlsoFailsWithoutFaultsIsNoFallback() {
+        assertThat(runCampaign("broken-option").readResult().findings())
+                .map(finding -> finding.cause().mechanism())
+                .containsExactly("no attempt succeeded");
+    }
+
+    @Test
     void status404ThatNoFaultHasCausedIsNoOrigin() {
         Run run = runCampaign("miss-refund");
 
@@ -120,7 +141,9 @@ class FailedResponsesIT {
                   bank: {start: 'exec python3 -S %1$s %2$s'}
                 expect: {command: 'echo violated; ! grep -s . "$LDFI_SCRATCH_DIRECTORY/violation"'}
                 """.formatted(
-                        PROGRAM, effect, effect.matches("none|late-miss|(count|exit|miss)-.*") ? 0 : 4000));
+                        PROGRAM,
+                        effect,
+                        effect.matches("none|late-miss|broken-option|(count|exit|miss|fallback)-.*") ? 0 : 4000));
         Stream<Object> arguments = Stream.of("--services", file, "--max-faults=1", "--fault-kinds=error");
         return new Campaigns(root)
                 .run(effect, Stream.concat(arguments, Stream.of(options)).toArray());

@@ -463,8 +463,10 @@ final class ExperimentJudge {
             Observation run,
             List<CallSite> refusedCalls,
             RunNotes notes) {
+        Observation refined =
+                FailoverCheck.refineFailure(bed.file, baseline, knowledge.routing, experiment, run, refusedCalls);
         return EvidenceBuilder.buildEvidence(
-                FailoverCheck.refineFailure(bed.file, baseline, knowledge.routing, experiment, run, refusedCalls),
+                FallbackCheck.refineFailure(baseline, refined, refusedCalls),
                 refusedCalls,
                 notes,
                 experiment.request(),
