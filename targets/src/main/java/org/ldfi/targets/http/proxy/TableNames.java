@@ -1,5 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,12 +22,12 @@ final class TableNames {
             Pattern.compile(".*\\.tcp\\.(?:select|insert|update|delete|merge|replace|with|prepare|execute|fetch)");
     private static final Pattern SQL_LITERAL_OR_COMMENT =
             Pattern.compile("(?s)'(?:[^'\\\\]++|\\\\.)*+'?|/\\*.*?(?:\\*/|$)|--[^\n]*+");
-    /** The expressions of standard SQL in which {@code FROM} precedes an operand. */
-    private static final Pattern SQL_OPERAND_PREFIX =
-            Pattern.compile("(?i)\\b(?:(?:extract|substring|trim|overlay)\\s*+\\([^()]*?|distinct\\s++)\\bfrom\\b");
-    /** The first table of a statement, without its schema, which may be that of a tenant. */
-    private static final Pattern SQL_TABLE =
-            Pattern.compile("(?i)\\b(?:from|into|update)\\s+(?:[\\w\"`-]++\\.)*+[\"`]?(\\w+)");
+    /** An operator whose {@code FROM} precedes no table. */
+    private static final Pattern SQL_DISTINCT_FROM = Pattern.compile("(?i)\\bdistinct\\s++from\\b");
+    /** A parenthesis, or a clause with its table. The schema is left out, because it may be that of a tenant. */
+    private static final Pattern SQL_TOKEN = Pattern.compile(
+            "(?i)(?<function>\\b(?:extract|substring|trim|overlay)\\s*+)?\\(|\\)"
+                    + "|\\b(?:from|into|update)\\b\\s*+(?:(?:only|low_priority|ignore)\\s++)*+(?:(?:[\\w\"`-]++\\.)*+[\"`]?(?<table>\\w+))?");
     /** A part of a name that may be generated, such as the month of a partition. */
     private static final Pattern VALUE = Pattern.compile("[A-Za-z]*+[0-9][A-Za-z0-9]*+");
 
@@ -71,11 +72,36 @@ final class TableNames {
                 && request.attributes().values().stream().anyMatch(segment::equalsIgnoreCase);
     }
 
-    /** A null character precedes the parameters in {@code sample}. */
+    /**
+     * Returns the first table of the outer statement, or else of a subquery. After WITH, the outer table may be an alias. A null
+     * character precedes the parameters in {@code sample}.
+     */
     private static String readSqlTable(String sample) {
         String statement =
                 SQL_LITERAL_OR_COMMENT.matcher(sample.split("\0", 2)[0]).replaceAll("?");
-        Matcher table = SQL_TABLE.matcher(SQL_OPERAND_PREFIX.matcher(statement).replaceAll("?"));
-        return table.find() ? table.group(1) : "";
+        Matcher token = SQL_TOKEN.matcher(SQL_DISTINCT_FROM.matcher(statement).replaceAll("?"));
+        // In the arguments of these functions, FROM precedes an operand.
+        BitSet functionDepths = new BitSet();
+        int depth = 0;
+        boolean prefersOuterTable = !statement.matches("(?is)[\\s?]*+with\\b.*");
+        String firstTable = "";
+        while (token.find()) {
+            String table = token.group("table");
+            if (token.group().endsWith("(")) {
+                depth++;
+                functionDepths.set(depth, token.group("function") != null);
+            } else if (token.group().equals(")")) {
+                depth = Math.max(0, depth - 1);
+            } else if (depth == 0 && table == null) {
+                // The statement reads a derived table.
+                prefersOuterTable = false;
+            } else if (table != null && !functionDepths.get(depth)) {
+                if (depth == 0 || !prefersOuterTable) {
+                    return table;
+                }
+                firstTable = firstTable.isEmpty() ? table : firstTable;
+            }
+        }
+        return firstTable;
     }
 }

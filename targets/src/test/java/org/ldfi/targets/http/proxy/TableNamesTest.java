@@ -21,6 +21,15 @@ class TableNamesTest {
             select  | SELECT EXTRACT(EPOCH FROM created_at) FROM orders      | orders
             select  | SELECT a IS DISTINCT FROM b FROM orders                | orders
             select  | select id::text from orders                            | orders
+            select  | SELECT 1 FROM ONLY orders                              | orders
+            update  | UPDATE LOW_PRIORITY IGNORE orders SET n = 1            | orders
+            select  | SELECT SUBSTRING(lower(name) FROM n) FROM orders       | orders
+            select  | SELECT EXTRACT(DAY FROM (SELECT max(t) FROM orders))   | orders
+            select  | SELECT (SELECT max(n) FROM rates) * n FROM orders      | orders
+            select  | SELECT * FROM (SELECT trim(f(a) FROM b) FROM orders) o | orders
+            select  | SELECT * FROM (SELECT * FROM orders) o FOR UPDATE OF o | orders
+            with    | WITH u AS (UPDATE orders SET n = 1) SELECT * FROM u    | orders
+            select  | SELECT EXISTS (SELECT 1 FROM orders)                   | orders
             get     | get cart:17                                            | cart
             set     | set note 0 0 8 from ann                                | ^^
             """)

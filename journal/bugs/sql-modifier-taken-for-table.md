@@ -1,0 +1,8 @@
+# A modifier, an operand or a subquery named the table of a statement
+
+- **Found by:** an independent model tester.
+- **Symptom:** `FROM ONLY orders` and `FROM ONLY prices` had the table `ONLY`, so their defects shared an id. So did statements that start with the same scalar subquery,
+  or with `SUBSTRING(lower(name) FROM n)`.
+- **Cause:** `TableNames` took the first word after a `FROM`, and its pattern for functions allowed no nested parentheses.
+- **Fix:** It tracks parentheses, skips modifiers, and prefers the outer statement's table, except after `WITH`, where that may be an alias.
+- **Test:** `TableNamesTest.tableHoldsNoValue`.
