@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
@@ -45,6 +47,25 @@ class CoverageIT {
                                 .get(0)
                                 .id())
                 .assertExitCode(ExitCode.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0123456789", "abcdefghij"})
+    void generatedIdInACallOfOnlyTheFirstRequestIsMasked(String alphabet) throws IOException {
+        runCampaign("key-" + alphabet, REQUEST + "repeats: 1", "error").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).containsExactly("error:store.get.keys._@1");
+    }
+
+    @Test
+    void twoEndpointsThatReplaceEachOtherAreNoGeneratedValue() throws IOException {
+        runCampaign("signup", REQUEST + "repeats: 1", "error").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).containsExactly("error:store.get.charge@1");
+        // Releases before 0.4.0 stored this name.
+        CommandResult injection = runLdfi(
+                "inject", "--services", directory.resolve("system/services.yaml"), "--fault=error:store.get._@3");
+        assertThat(injection.assertExitCode(ExitCode.OK).out()).contains("the response has status 500");
     }
 
     @Test

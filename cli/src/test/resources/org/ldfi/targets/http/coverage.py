@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import secrets
 import sys
 import threading
 import time
@@ -61,6 +62,12 @@ def handle_request(path: str, context: dict[str, str]) -> int:
         call_service("store", "/artwork", context)
     if VARIANT == "batch" and next(request_numbers) % 6 == 0 and not call_service("store", "/flush", context):
         return 500
+    if VARIANT.startswith("key-") and next(request_numbers) == 1:
+        key = "".join(secrets.choice(VARIANT.partition("-")[2]) for _ in range(24))
+        return 200 if call_service("store", "/keys/" + key, context) else 500
+    if VARIANT == "signup":
+        call_service("store", "/signup" if next(request_numbers) == 1 else "/signin", context)
+        return 200 if call_service("store", "/charge", context) else 500
     return 200
 
 

@@ -155,6 +155,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 List<Observation> typicalRuns = isStateless ? removeStrayRetries(runs) : runs;
                 Baseline baseline = Baseline.of(typicalRuns);
                 checkFirstRun(baseline);
+                learnFirstRunMasks(lease, typicalRuns);
                 Duration idleTime =
                         Collections.max(List.of(bed.file.timing().lateWindow(), intervals.getMaxInterval()));
                 Observation idleRun = needsIdleRun(baseline) ? recordIdleRun(lease, runs, idleTime) : null;
@@ -184,14 +185,9 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
     /** Sends the request after {@code idleTime}. Returns that run if it passes with a call that most of {@code runs} lack. */
     private @Nullable Observation recordIdleRun(Lease lease, List<Observation> runs, Duration idleTime)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        if (!lease.isExclusive()) {
-            throw new DisturbedRunException();
-        }
         // After the earlier runs, a call that depends on the number of requests could pass for one that follows idle
         // time.
-        lease.copy().restartSystem();
-        bed.warmUp(trial, lease);
-        Observation idleRun = executeRun(lease);
+        Observation idleRun = executeFirstRun(lease);
         if (idleRun.failure() == null) {
             trial.awaitTime(idleTime);
             idleRun = executeRun(lease);
@@ -319,6 +315,40 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         return run;
     }
 
+    private Observation executeFirstRun(Lease lease)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        if (!lease.isExclusive()) {
+            throw new DisturbedRunException();
+        }
+        lease.copy().restartSystem();
+        bed.warmUp(trial, lease);
+        return executeRun(lease);
+    }
+
+    /** Only other first requests show which values vary in a call that no later one of {@code runs} makes. */
+    private void learnFirstRunMasks(Lease lease, List<Observation> runs)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Set<String> names = runs.stream()
+                .skip(1)
+                .flatMap(Observation::streamCalls)
+                .map(Call::callName)
+                .collect(Collectors.toCollection(HashSet::new));
+        Observation run = runs.get(0);
+        for (int runCount = 1;
+                runCount < CallNames.MIN_GENERATED_WORD_COUNT
+                        && names.addAll(run.streamCalls().map(Call::callName).toList());
+                runCount++) {
+            run = executeFirstRun(lease);
+            Failure failure = run.failure();
+            if (failure != null) {
+                bed.failures.addFailure(experiment, failure, "no fault was injected");
+                return;
+            }
+            bed.names.learnMasks(runs.get(0), run);
+            trial.checkCurrent();
+        }
+    }
+
     /** Records a coverage gap if neither restarts nor a long baseline repeat the calls of the very first run. */
     private void checkFirstStart(Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
@@ -328,12 +358,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                                 .listUnmatchedServices(experiment)
                                 .isEmpty();
                 startCount++) {
-            if (!lease.isExclusive()) {
-                throw new DisturbedRunException();
-            }
-            lease.copy().restartSystem();
-            bed.warmUp(trial, lease);
-            Failure failure = executeRun(lease).failure();
+            Failure failure = executeFirstRun(lease).failure();
             if (failure != null) {
                 bed.failures.addFailure(experiment, failure, "no fault was injected");
             }
