@@ -13,6 +13,7 @@ from systems import STORE_URLS, Request, call, increment_key, server, state
 SCRATCH_DIRECTORY = Path(os.environ["LDFI_SCRATCH_DIRECTORY"])
 # No restart clears this directory.
 PERSISTENT_DIRECTORY = Path(os.environ["START_LOG"]).parent
+exit_timers: list[threading.Timer] = []
 
 
 def call_store(request: Request) -> bool:
@@ -42,9 +43,13 @@ def serve_idle_failure(request: Request) -> int:
             os._exit(1)
 
     is_expired = time.monotonic() - state.get("last_time", float("inf")) > 3.9
+    # On a busy machine, a timer that is due may not have run yet.
+    while is_expired and exit_timers:
+        exit_timers.pop().join()
     state["last_time"] = time.monotonic()
     if not call_store(request):
-        threading.Timer(3, exit_if_idle, [state["last_time"]]).start()
+        exit_timers.append(threading.Timer(3, exit_if_idle, [state["last_time"]]))
+        exit_timers[-1].start()
     return 500 if is_expired else 200
 
 
