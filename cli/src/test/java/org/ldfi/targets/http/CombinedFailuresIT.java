@@ -13,6 +13,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.report.problem.ProblemGroups;
@@ -64,6 +65,14 @@ class CombinedFailuresIT extends CampaignTestBase {
         if (effects.equals("late exit")) {
             assertBothReplay(finding, combined);
         }
+    }
+
+    @Test
+    @ExpectedFailure
+    void anOutageThatNeedsTwoRunsWithAFailedCheckIsReported() throws IOException {
+        runEffects("out", "violation leak");
+
+        assertThat(readResult("out").findings().get(0).reason()).contains("a later request");
     }
 
     @Test
