@@ -84,7 +84,7 @@ final class ReplayCommand extends Subcommand {
         boolean isSameFailure = judgement.outcome() == finding.kind()
                 && (comparesOnlyOutcome
                         || judgement.reason().equals(finding.reason())
-                        || differsOnlyInCounts(finding, judgement));
+                        || (judgement.isRealTime() && containsFailure(judgement.reason(), finding.reason())));
         String digest = StoreJson.formatDigest(judgement.evidenceDigest());
         // The evidence of real services varies in times and routing, so it has no digest.
         if (isSameFailure
@@ -107,18 +107,16 @@ final class ReplayCommand extends Subcommand {
     }
 
     /** A check of real services may print a count that depends on earlier runs. Releases before 0.4.0 stored its credentials. */
-    private static boolean differsOnlyInCounts(FindingRecord finding, Judgement judgement) {
-        String storedReason = maskNumbers(Secrets.maskCredentials(finding.reason()));
-        String reason = maskNumbers(judgement.reason());
-        // A failure has come back even if a further failure joins it.
+    static boolean containsFailure(String replayReason, String findingReason) {
+        String storedReason = maskNumbers(Secrets.maskCredentials(findingReason));
+        String reason = maskNumbers(replayReason);
+        // A failure has come back even if a further failure or detail joins it.
         String firstReason = reason.split(Results.LATER_CHECK_SEPARATOR, 2)[0];
-        return judgement.isRealTime()
-                && (reason.equals(storedReason)
-                        || firstReason.equals(storedReason)
-                        || reason.startsWith(storedReason + Results.FALLBACK_SEPARATOR)
-                        || reason.endsWith(Results.LATER_CHECK_SEPARATOR + storedReason)
-                        || reason.endsWith(" (" + storedReason + ")")
-                        || firstReason.endsWith(" (" + storedReason + ")"));
+        return reason.equals(storedReason)
+                || reason.startsWith(storedReason + "; ")
+                || reason.endsWith(Results.LATER_CHECK_SEPARATOR + storedReason)
+                || reason.endsWith(" (" + storedReason + ")")
+                || firstReason.endsWith(" (" + storedReason + ")");
     }
 
     private static String maskNumbers(String reason) {
