@@ -6,3 +6,5 @@
 - **Fix:** Reads have a timeout, a mesh starts no diagnosis after the deadline, and the launcher builds no class archive for such a command.
 - **Test:** `TimeLimitTest`; the launcher has none.
 - **Cost:** A machine that runs only such commands never gets the archive. Writing the reports is never cut short.
+- **Open:** A read always gets 20 s, since a shorter timeout would keep a short campaign on a loaded machine from writing its result.
+  `blockedReadOfAnInputFileEndsWithinAShortDuration` and `blockedWriteOfTheResultEnds` are expected to fail.

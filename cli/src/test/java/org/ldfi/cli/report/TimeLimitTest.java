@@ -33,15 +33,25 @@ class TimeLimitTest {
 
     @Test
     void blockedReadOfAnInputFileEnds() throws Exception {
+        assertBlockedReadEnds(25);
+    }
+
+    @Test
+    @ExpectedFailure
+    void blockedReadOfAnInputFileEndsWithinAShortDuration() throws Exception {
+        assertBlockedReadEnds(5);
+    }
+
+    private void assertBlockedReadEnds(int maxDurationSeconds) throws Exception {
         Path pipe = root.resolve("mesh.yaml");
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
 
         // A read of the pipe blocks until this writer closes it.
         try (RandomAccessFile unused = new RandomAccessFile(pipe.toFile(), "rw")) {
             long startNanos = System.nanoTime();
-            Run run = new Campaigns(root).run("out", pipe, "--max-duration=25s");
+            Run run = new Campaigns(root).run("out", pipe, "--max-duration=" + maxDurationSeconds + "s");
 
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(27));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(maxDurationSeconds + 2L));
 
             assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err())
                     .contains("before the input files");
