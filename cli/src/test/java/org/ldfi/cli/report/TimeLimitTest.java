@@ -51,7 +51,8 @@ class TimeLimitTest {
             long startNanos = System.nanoTime();
             Run run = new Campaigns(root).run("out", pipe, "--max-duration=" + maxDurationSeconds + "s");
 
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(maxDurationSeconds + 2L));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .isLessThan(Duration.ofSeconds(maxDurationSeconds + 2L));
 
             assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err())
                     .contains("before the input files");

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Shell;
@@ -57,6 +58,32 @@ class PausedProcessIT extends CampaignTestBase {
                         + "; do sleep 0.1; done; " + inject);
 
         assertThat(result.assertExitCode(ExitCode.OK).err()).contains("Outcome: pass");
+    }
+
+    @Test
+    @ExpectedFailure
+    void aFallbackAfterAPauseInTheVeryFirstRequestIsNoCoverageGap() throws Exception {
+        runWithPausedBaseline("pause_in_first_request").assertExitCode(ExitCode.OK);
+    }
+
+    @Test
+    void aFallbackAfterAPauseIsNoPartOfTheBaseline() throws Exception {
+        runWithPausedBaseline("pause_in_third_request").assertExitCode(ExitCode.OK);
+
+        assertThat(directory.resolve("paused")).exists();
+        assertThat(directory.resolve("out/experiments.jsonl"))
+                .content()
+                .contains("error:store")
+                .doesNotContain("error:backup");
+    }
+
+    private CommandResult runWithPausedBaseline(String role) throws Exception {
+        Path file = writeServices(formatVerdictService("front", role).replace("verdicts.py", "paused_baseline.py")
+                + formatService("store", "leaf", 1) + formatService("backup", "leaf", 1)
+                + "stateless: true\nrepeats: 1\ncopies: 1");
+        return Shell.createInCheckout(directory)
+                .runCommand("export LDFI_PID=$$; exec ldfi run --max-faults 1 --fault-kinds error -o out --services "
+                        + file);
     }
 
     private CommandResult injectError(String role) throws Exception {

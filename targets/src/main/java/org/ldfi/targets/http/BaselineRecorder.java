@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -125,10 +126,15 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 bed.backgroundCommands.watchFirstCopy(copy);
             }
             bed.warmUp(trial, lease);
+            BooleanSupplier hasPaused = startCount < MAX_START_COUNT ? watchPauses(copy) : () -> false;
             CausedMessages messages = new CausedMessages();
             List<Observation> runs = recordRuns(lease, messages, intervals);
             Observation last = runs.get(runs.size() - 1);
             Failure failure = last.failure();
+            if (failure == null && hasPaused.getAsBoolean()) {
+                recoverFromPause(copy);
+                continue;
+            }
             if (failure == null && bed.backgroundCommands.addCausedCounts(experiment, messages)) {
                 return recordBaseline(lease);
             }
@@ -159,6 +165,10 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 Duration idleTime =
                         Collections.max(List.of(bed.file.timing().lateWindow(), intervals.getMaxInterval()));
                 Observation idleRun = needsIdleRun(baseline) ? recordIdleRun(lease, runs, idleTime) : null;
+                if (idleRun != null && hasPaused.getAsBoolean()) {
+                    recoverFromPause(copy);
+                    continue;
+                }
                 if (idleRun != null) {
                     baseline = baseline.withIdleRun(typicalRuns, idleRun, idleTime);
                     runs.add(idleRun);
@@ -169,6 +179,20 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 bed.pool.allowCopies(copy);
                 return baseline;
             }
+        }
+    }
+
+    /** Returns whether the runs from now on may have met a pause of this process. Their fallbacks would pass for ordinary calls. */
+    private BooleanSupplier watchPauses(SystemCopy copy) {
+        long pausedNanos = bed.clock.getPausedNanos();
+        boolean followsPause = bed.executor.followsPause(copy, bed.clock);
+        return () -> followsPause || bed.clock.getPausedNanos() > pausedNanos;
+    }
+
+    private void recoverFromPause(SystemCopy copy) throws TargetException, InterruptedException {
+        copy.markUnhealthy();
+        if (!bed.file.services().stream().allMatch(bed.file::canRestart)) {
+            trial.awaitTime(bed.file.timing().lateWindow());
         }
     }
 

@@ -401,7 +401,7 @@ final class RunExecutor {
     }
 
     /** Health checks fail while the proxies are paused. They take up to a window to recover, and a window for late work may precede the request. */
-    private boolean followsPause(SystemCopy copy, ActiveClock clock) {
+    boolean followsPause(SystemCopy copy, ActiveClock clock) {
         return clock.hasPausedWithin(Collections.min(
                 List.of(copy.getAge(), file.timing().lateWindow().multipliedBy(2))));
     }
