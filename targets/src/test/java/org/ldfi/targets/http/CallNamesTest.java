@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.FaultSet;
 
 class CallNamesTest {
@@ -27,6 +28,19 @@ class CallNamesTest {
         }
         assertThat(names.applyMasks("store.get.items.7")).isEqualTo("store.get.items.7");
         assertThat(names.pollChangedName()).isNull();
+    }
+
+    /** A name has a dot for each slash. */
+    @Test
+    @ExpectedFailure
+    void base64ValuesWithSlashesInAPathGetOneName() {
+        String name = "store.put.blobs.q83vEjRWeJCrze8SNFZ4kA==";
+        String nameWithSlash = "store.put.blobs.3q2x7wAR.kRVZneImaq7zA==";
+
+        names.learnMasks(createRun(name), createRun("store.put.blobs.ASNFZ4mrze8BI0VniavN7w=="));
+        names.learnMasks(createRun(name), createRun(nameWithSlash));
+
+        assertThat(names.applyMasks(nameWithSlash)).isEqualTo(names.applyMasks(name));
     }
 
     @Test
