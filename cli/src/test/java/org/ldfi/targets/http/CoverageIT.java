@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
@@ -112,6 +113,26 @@ class CoverageIT {
         runCampaign("watch", REQUEST + "repeats: 1", "error").assertExitCode(ExitCode.FINDINGS);
 
         assertThat(listFaultSets()).containsExactly("error:store.get.item@1");
+    }
+
+    /** The check fails for the second run, which has no faults. */
+    @ParameterizedTest
+    @CsvSource({"warm-corruption, " + ExitCode.FINDINGS, "correct, " + ExitCode.OK})
+    void oneFailureWithoutFaultsDoesNotLimitTheCheckToFirstRequests(String variant, int expectedExitCode)
+            throws IOException {
+        String check = "cd " + directory + "; grep -qs $LDFI_RUN_ID ids || echo $LDFI_RUN_ID >> ids;"
+                + " test $(wc -l < ids) != 2 -a ! -e $LDFI_SCRATCH_DIRECTORY/corrupted";
+        String settings = "request: {service: front, path: /page}\nrepeats: 1\nexpect: {command: '" + check + "'}";
+
+        runCampaign(variant, settings, "error").assertExitCode(expectedExitCode);
+    }
+
+    /** On a busy machine, the exit can fall into a run. */
+    @Test
+    @ExpectedFailure(isIntermittent = true)
+    void exitInOnlyOneWindowOfAStatelessSystemIsNoPass() throws IOException {
+        runCampaign("rare-exit", REQUEST + "stateless: true\nrepeats: 1", "error")
+                .assertExitCode(ExitCode.INCOMPLETE);
     }
 
     @Test

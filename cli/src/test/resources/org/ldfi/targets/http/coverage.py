@@ -9,11 +9,13 @@ import time
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 VARIANT = sys.argv[1]
 request_numbers = itertools.count(1)
 outbox: list[str] = []
 is_subscribed = threading.Event()
+call_results: list[bool] = []
 served_plans: set[str] = set()
 
 
@@ -45,13 +47,25 @@ def follow_changes() -> None:
         time.sleep(0.1)
 
 
+def exit_once_if_idle(request_count: int) -> None:
+    if len(call_results) == request_count and not Path("../exited").exists():
+        Path("../exited").touch()
+        os._exit(1)
+
+
 def handle_request(path: str, context: dict[str, str]) -> int:
     if path == "/item" and VARIANT == "callback":
         call_service("front", "/callback", context)
     if not path.startswith("/page"):
         return 404 if path == "/absent" else 200
     outbox.append("order 1")
-    if not call_service("store", "/item", context):
+    is_success = call_service("store", "/item", context)
+    call_results.append(is_success)
+    if not is_success:
+        if VARIANT == "warm-corruption" and len(call_results) > 1:
+            Path(os.environ["LDFI_SCRATCH_DIRECTORY"], "corrupted").touch()
+        if VARIANT == "rare-exit":
+            threading.Timer(0.3, exit_once_if_idle, [len(call_results)]).start()
         if VARIANT == "unguarded":
             return 500
         if VARIANT == "watch":

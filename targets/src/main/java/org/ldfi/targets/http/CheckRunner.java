@@ -20,6 +20,9 @@ final class CheckRunner {
     /** Covers the intervals between the repeats of a check, and a busy machine. */
     private static final Duration REPAIR_MARGIN = Duration.ofSeconds(1);
 
+    /** A cumulative check is excused in all later runs, so one failure does not prove it. */
+    private static final int CUMULATIVE_FAILURE_COUNT = 2;
+
     private final OutcomeCheck outcomeCheck;
 
     /** For the requests whose check passes only some time after a run without faults: the longest such time. */
@@ -28,8 +31,8 @@ final class CheckRunner {
     /** The last passing response to each request without faults. */
     private final Map<Experiment, Response> faultFreeResponses = new ConcurrentHashMap<>();
 
-    /** The requests whose check fails without any fault once they are repeated, as one that counts all orders does. */
-    private final Set<Experiment> cumulativeRequests = ConcurrentHashMap.newKeySet();
+    /** How often the check of each request has failed without any fault once that was repeated, as one that counts all orders does. */
+    private final Map<Experiment, Integer> repeatFailureCountsByRequest = new ConcurrentHashMap<>();
 
     /** For the requests whose check begins to fail some time after a run without faults: when it last passed. */
     private final Map<Experiment, Duration> lifetimesByRequest = new ConcurrentHashMap<>();
@@ -54,9 +57,9 @@ final class CheckRunner {
         return usesTcpProxy;
     }
 
-    /** Records that the check of {@code faultFree} fails when that request is repeated, and returns whether that is new. */
+    /** Records that the check of {@code faultFree} fails when that request is repeated. Returns false if it was already cumulative. */
     boolean markCumulative(Experiment faultFree) {
-        return cumulativeRequests.add(faultFree);
+        return repeatFailureCountsByRequest.merge(faultFree, 1, Integer::sum) <= CUMULATIVE_FAILURE_COUNT;
     }
 
     void markLatestOnly(Experiment experiment) {
@@ -81,7 +84,8 @@ final class CheckRunner {
     }
 
     boolean isCumulative(Experiment experiment) {
-        return cumulativeRequests.contains(BaselineRecorder.removeFaults(experiment));
+        return repeatFailureCountsByRequest.getOrDefault(BaselineRecorder.removeFaults(experiment), 0)
+                >= CUMULATIVE_FAILURE_COUNT;
     }
 
     /**
