@@ -227,8 +227,7 @@ public final class Campaign {
                 finishEntry();
             }
             String reason = discoveries.applyReport(report, data, membership, summary.getTargetVersion());
-            if (running == null && !reason.isEmpty()) {
-                Verdicts.retractCoverage(record, reason);
+            if (running == null && Verdicts.applyLateDiscoveries(record, reason, discoveries.getGapNotices())) {
                 record.setEndCount(record.getEndCount() + 1);
                 requireEndRecord(step);
             }

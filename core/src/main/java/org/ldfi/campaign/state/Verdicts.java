@@ -51,8 +51,25 @@ final class Verdicts {
         return true;
     }
 
+    /** Returns whether an ended campaign has changed, by a {@code restartReason} that is not empty or by new {@code gapNotices}. */
+    static boolean applyLateDiscoveries(CampaignRecord.Builder record, String restartReason, Set<String> gapNotices) {
+        if (!restartReason.isEmpty()) {
+            retractCoverage(record, restartReason);
+            return true;
+        }
+        if (record.getStatusBuilder().getNoticesList().containsAll(gapNotices)) {
+            return false;
+        }
+        CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
+        StopReason reason = addGaps(record.getStatusBuilder(), gapNotices, summary.getStopReason());
+        if (reason != summary.getStopReason()) {
+            setVerdict(summary.setRetractedVerdict(summary.getVerdict()), reason, "");
+        }
+        return true;
+    }
+
     /** Withdraws what an ended campaign claims to have covered. One that can be resumed stays so, and then searches again. */
-    static void retractCoverage(CampaignRecord.Builder record, String reason) {
+    private static void retractCoverage(CampaignRecord.Builder record, String reason) {
         CampaignSummary.Builder summary =
                 record.getStatusBuilder().getSummaryBuilder().clearCompleteUpTo();
         if (hasSearchEnded(summary.getStopReason())) {

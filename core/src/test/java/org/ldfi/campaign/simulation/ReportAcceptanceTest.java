@@ -133,6 +133,23 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
     }
 
     @Test
+    void aLateGapRetractsTheVerdict() {
+        awaitPass(definePassingCampaign());
+
+        sendReport(TaskReport.newBuilder()
+                .setCampaignId(1)
+                .setTaskId(Discoveries.TASK_ID)
+                .addDiscoveries(Discovery.newBuilder().setText("gap").setGapNotice("a late call")));
+
+        CampaignSummary summary = cluster.awaitEnd(1, TIMEOUT_MS);
+        assertThat(summary.getRetractedVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
+        assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_UNTESTED);
+        assertThat(summary.getCompleteUpTo()).isZero();
+        assertThat(cluster.getStatus(1).getNoticesList()).contains("a late call");
+    }
+
+    @Test
     void aLateFailureOfARetiredWorkerIsRefused() {
         awaitPass(definePassingCampaign());
         cluster.call(coordinator -> coordinator.changeMembership(
