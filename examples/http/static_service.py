@@ -16,6 +16,8 @@ class StaticHandler(BaseHTTPRequestHandler):
         body = self.build_body().encode()
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
+        # Without this header, Java's HttpClient may send its next request on the closing connection.
+        self.send_header("Connection", "close")
         self.end_headers()
         self.wfile.write(body)
 

@@ -242,7 +242,9 @@ final class HttpRelay extends ChannelInboundHandlerAdapter {
             injector.replaceHandler(current);
         } else if (!upstream.isActive()) {
             current.isResponseEnded = true;
+            injector.prepareOutput(current);
             current.updateAttempt(Attempt::recordHandlerEnd);
+            injector.endConnectionIfInjected(current);
             output.endOutput(caller::close, () -> current.updateAttempt(Attempt::recordDelivery));
         }
         return true;

@@ -329,4 +329,24 @@ class Http1FaultsTest {
         caller = store.connectCaller();
         handler = store.acceptCaller();
     }
+
+    /** The unfinished first request keeps the caller's connection open after the instance has closed its own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"drop-response", "crash-during"})
+    void faultAppliesToARequestOnAConnectionThatTheInstanceHasClosed(String kind) throws Exception {
+        fixture.beginRun(kind + ":store.second@1");
+        writeText(caller, fixture.formatCall("/first").replace("\r\n\r\n", "\r\nContent-Length: 1\r\n\r\n"));
+        readHead(handler);
+        writeText(handler, OK);
+        handler.close();
+        caller.getInputStream().readAllBytes();
+
+        writeText(caller, "x" + fixture.formatCall("/second"));
+        await().atMost(ProxyFixture.TIMEOUT)
+                .until(() -> fixture.run.getRecord().getCalls().size() == 2);
+        caller.close();
+
+        assertThat(fixture.endRun().getCalls().get(1).result())
+                .isEqualTo(kind.equals("drop-response") ? "timeout" : "unavailable");
+    }
 }
