@@ -236,22 +236,35 @@ class RealServicesIT extends CampaignTestBase {
 
     @Test
     void onlyTheServiceThatMayHoldStateIsRestartedAndItsFindingReplays() throws IOException {
-        String services = formatService("front", "stale_value", 1)
-                + formatService("store", "leaf", 1)
-                + formatService("undeclared", "leaf", 1)
-                + formatService("spare", "leaf", 1).replace("replicas:", "stateless: true, replicas:");
+        assertStaleValueIsFoundAndReplays(
+                formatService("undeclared", "leaf", 1)
+                        + formatService("spare", "leaf", 1).replace("replicas:", "stateless: true, replicas:"),
+                "spare, undeclared");
+
+        assertThat(Files.readAllLines(directory.resolve("campaign-starts.log"))).containsOnlyOnce("spare.0");
+    }
+
+    /** A service that the run without faults does not call may still get state from a fallback or from background work. */
+    @Test
+    void aSystemWithNoStatelessServiceRestartsAsAWholeAndItsFindingReplays() throws IOException {
+        assertStaleValueIsFoundAndReplays(formatService("undeclared", "leaf", 1), "undeclared");
+    }
+
+    private void assertStaleValueIsFoundAndReplays(String uncalledServices, String uncalledNames) throws IOException {
+        String services =
+                formatService("front", "stale_value", 1) + formatService("store", "leaf", 1) + uncalledServices;
 
         CommandResult run = runCampaign("out", services + "copies: 1", "--fault-kinds=error");
 
         run.assertExitCode(ExitCode.FINDINGS);
-        List<String> starts = Files.readAllLines(directory.resolve("starts.log"));
-        assertThat(starts).containsOnlyOnce("spare.0");
+        List<String> starts = Files.readAllLines(
+                Files.copy(directory.resolve("starts.log"), directory.resolve("campaign-starts.log")));
         assertThat(Collections.frequency(starts, "front.0"))
                 .isGreaterThan(1)
                 .isEqualTo(Collections.frequency(starts, "store.0"))
                 .isEqualTo(Collections.frequency(starts, "undeclared.0"));
         assertThat(readResult("out").notices())
-                .anyMatch(notice -> notice.startsWith("not tested: spare, undeclared (no run"))
+                .anyMatch(notice -> notice.startsWith("not tested: " + uncalledNames + " (no run"))
                 .anyMatch(notice -> notice.contains("awaited for 2 s"))
                 .noneMatch(notice -> notice.startsWith("not tested") && notice.contains("store"));
         runLdfi(
