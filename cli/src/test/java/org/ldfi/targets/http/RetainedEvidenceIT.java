@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -14,9 +17,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
@@ -25,6 +31,7 @@ import org.ldfi.targets.TargetSpec;
 /** Failures and calls that only one run has shown, on the processes of {@code evidence.py}. */
 @Execution(ExecutionMode.CONCURRENT)
 class RetainedEvidenceIT extends CampaignTestBase {
+    private static final String AWAIT_INTERRUPT = "{ touch waiting; sleep 60; }";
     private static final String REDIS =
             ": {start: 'exec redis-server --bind 127.0.0.1 --port $PORT --save \"\"', protocol: tcp}\n";
 
@@ -97,6 +104,20 @@ class RetainedEvidenceIT extends CampaignTestBase {
                 .isNotEqualTo(Outcome.PASS);
     }
 
+    @Test
+    void theHangOfAReplicaPassesAlthoughManyWatchedRunsChooseAnother() throws Exception {
+        String services = formatFront("random_fallback") + formatService("store", "leaf", 1)
+                + formatService("backup", "leaf", 2) + "stateless: true";
+        try (TargetFactory factory = createFactory(new FakeCampaignLog(), 200, services)) {
+            factory.openTarget().run(HttpTargetTestBase.createExperiment("error:store.get.item@1"));
+
+            assertThat(factory.openTarget()
+                            .run(HttpTargetTestBase.createExperiment("error:store.get.item@1", "hang:backup.1")))
+                    .returns(true, Evidence::passed)
+                    .returns(null, evidence -> evidence.notes().flakiness());
+        }
+    }
+
     private Judgement judgeFallback(String option, String settings, String... faults)
             throws IOException, TargetException {
         String services = formatFront("health_fallback " + option)
@@ -143,7 +164,12 @@ class RetainedEvidenceIT extends CampaignTestBase {
 
     /** The nonce changes a call's name, so the baseline that has the first call is discarded. */
     @ParameterizedTest
-    @CsvSource({"file_cache, true", "file_cache --nonce, true", "file_cache --scratch, false"})
+    @CsvSource({
+        "file_cache, true",
+        "file_cache --nonce, true",
+        "file_cache --nonce --update, true",
+        "file_cache --scratch, false"
+    })
     void aCallThatNoRestartRepeatsIsACoverageGap(String role, boolean hasGap) throws Exception {
         String services = formatFront(role) + formatService("store", "leaf", 1) + formatService("backup", "leaf", 1);
 
@@ -153,6 +179,83 @@ class RetainedEvidenceIT extends CampaignTestBase {
                 .filteredOn(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX))
                 .hasSize(hasGap ? 1 : 0)
                 .allMatch(remark -> remark.text().contains("calls to store"));
+    }
+
+    /** The check of the third run follows the comparison of the first run with later ones. */
+    @ParameterizedTest
+    @CsvSource({"file_cache, true", "file_cache --scratch, false"})
+    void theCallsOfTheFirstRequestOutlastAnInterruption(String role, boolean hasGap) throws Exception {
+        String services = formatFront(role) + formatService("store", "leaf", 1) + "settle_ms: 5\n"
+                + "expect: {command: 'cd " + directory
+                + "; test -e waiting && exit 0; echo $LDFI_RUN_ID >> checks; test $(sort -u checks | wc -l) != 3 || "
+                + AWAIT_INTERRUPT + "'}";
+        FakeCampaignLog log = new FakeCampaignLog();
+
+        interruptExperiment(log, 0, services);
+
+        assertThat(judgeFaults(log, 0, services).notes().remarks())
+                .filteredOn(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX))
+                .hasSize(hasGap ? 1 : 0);
+    }
+
+    /** The second check of a stateless run is in its window. One fails, and the next check, in the repeat of that window, is interrupted. */
+    @Test
+    void aCheckThatFailsInASharedWindowOutlastsAnInterruption() throws Exception {
+        String services = formatFront("health_fallback") + formatService("store", "leaf", 1) + "stateless: true\n"
+                + "expect: {command: 'test -z \"$LDFI_FAULTS\" && exit 0; cd " + directory
+                + "; test -e waiting && exit 0; test -e failed && " + AWAIT_INTERRUPT
+                + "; mkdir $LDFI_RUN_ID 2>/dev/null && exit 0; touch failed; echo violated; exit 1'}";
+        FakeCampaignLog log = new FakeCampaignLog();
+
+        interruptExperiment(log, 1000, services, "error:store.get.item@1");
+
+        assertThat(judgeFaults(log, 1000, services, "error:store.get.item@1").reason())
+                .startsWith("flaky")
+                .contains("violated");
+    }
+
+    @Test
+    @ExpectedFailure
+    void anExitInASharedWindowOutlastsAnInterruption() throws Exception {
+        String services = formatFront("rare_exit") + formatService("store", "leaf", 1) + "stateless: true\n"
+                + "expect: {command: 'test -z \"$LDFI_FAULTS\" && exit 0; cd " + directory
+                + "; test -e waiting && exit 0; mkdir $LDFI_RUN_ID || exec touch armed; test ! -e exited || "
+                + AWAIT_INTERRUPT + "'}";
+        FakeCampaignLog log = new FakeCampaignLog();
+
+        interruptExperiment(log, 1000, services, "error:store.get.item@1");
+
+        Judgement judgement = judgeFaults(log, 0, services, "error:store.get.item@1");
+        assertThat(judgement.reason() + judgement.notes().remarks()).containsAnyOf("flaky", "a run of [error:store");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"poisoned_cache, false", "poisoned_cache --conflict, true"})
+    void anotherRequestIsLeftOutOnlyIfItFailsTwiceWithoutFaults(String role, boolean passes) throws Exception {
+        String services = formatFront(role) + formatService("store", "leaf", 1)
+                + "requests: [{action: browse}, {action: buy}]\nrepeats: 1\ncopies: 1";
+        String text = Files.readString(writeServices(services))
+                .replace("${run_id}", "${request.action}")
+                .replace("late_window_ms: 2000", "late_window_ms: 200");
+        try (TargetFactory factory = createFactory(text)) {
+            Request browse = factory.getRequests().get(0);
+            factory.openTarget().run(new Experiment(1, browse, FaultSet.EMPTY));
+            assertThat(directory.resolve("failed")).exists();
+
+            assertThat(factory.openTarget()
+                            .run(new Experiment(1, browse, FaultSet.parse(List.of("error:store.get.item@1")))))
+                    .returns(passes, Evidence::passed)
+                    .returns(null, evidence -> evidence.notes().flakiness());
+        }
+    }
+
+    private void interruptExperiment(FakeCampaignLog log, int windowMs, String services, String... faults) {
+        FutureTask<Judgement> experiment = new FutureTask<>(() -> judgeFaults(log, windowMs, services, faults));
+        Thread thread = new Thread(experiment);
+        thread.start();
+        Awaitility.await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(directory.resolve("waiting")));
+        thread.interrupt();
+        assertThatThrownBy(experiment::get).hasCauseInstanceOf(TargetException.class);
     }
 
     @Test
@@ -197,10 +300,14 @@ class RetainedEvidenceIT extends CampaignTestBase {
         String text = Files.readString(
                         writeServices(services + "\ncopies: 1" + (services.contains("repeats:") ? "" : "\nrepeats: 1")))
                 .replace("late_window_ms: 2000", "late_window_ms: " + windowMs);
-        TargetFactory factory = new TargetSpec.HttpServices(
-                        "services.yaml", text, directory.resolve("system").toString())
-                .createFactory();
+        TargetFactory factory = createFactory(text);
         factory.joinCampaign(log);
         return factory;
+    }
+
+    private TargetFactory createFactory(String text) {
+        return new TargetSpec.HttpServices(
+                        "services.yaml", text, directory.resolve("system").toString())
+                .createFactory();
     }
 }

@@ -5,7 +5,8 @@ import socket
 import sys
 import threading
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 from pathlib import Path
 
 from systems import STORE_URLS, Request, call, increment_key, server, state
@@ -56,11 +57,50 @@ def serve_idle_failure(request: Request) -> int:
 def serve_file_cache(request: Request) -> int:
     """Needs the store until a file holds its item."""
     cache_path = (SCRATCH_DIRECTORY if "--scratch" in sys.argv else PERSISTENT_DIRECTORY) / "cache"
+    if cache_path.exists() and "--update" in sys.argv:
+        with closing(HTTPConnection(os.environ["STORE_0_ADDRESS"])) as connection:
+            connection.request("PUT", "/item", headers=request.context)
+            connection.getresponse().read()
     if not cache_path.exists() and call_store(request):
         cache_path.touch()
     if "--nonce" in sys.argv:
         call(f"{os.environ['BACKUP_URL']}/audit?nonce=n{time.monotonic_ns()}", request.context)
     return 200 if cache_path.exists() else 500
+
+
+def serve_poisoned_cache(request: Request) -> int:
+    """After a failed call of `browse`, each `buy` fails. So does one `buy` after `browse`; with `--conflict`, each."""
+    if request.query == "browse":
+        state["has_browsed"] = True
+        if not call_store(request) and "--conflict" not in sys.argv:
+            state["is_poisoned"] = True
+        return 200
+    marker_path = PERSISTENT_DIRECTORY / "failed"
+    if state.get("has_browsed") and ("--conflict" in sys.argv or not marker_path.exists()):
+        marker_path.touch()
+        return 507
+    return 500 if state.get("is_poisoned") else 200
+
+
+def serve_random_fallback(request: Request) -> int:
+    """Chooses the backup in a sequence that chance can give: the second in 2 of each 32 failed calls."""
+    if not call_store(request):
+        with (PERSISTENT_DIRECTORY / "fallbacks").open("a") as log:
+            replica_index = int(log.tell() % 32 < 2)
+            log.write("\n")
+        url = os.environ["BACKUP_URLS"].split(",")[replica_index]
+        with suppress(OSError):
+            call(url + "/item", request.context, timeout_seconds=1 if replica_index else 20)
+    return 200
+
+
+def serve_rare_exit(request: Request) -> int:
+    """Exits once, at the first request after the file `armed` has appeared."""
+    if (PERSISTENT_DIRECTORY / "armed").exists() and not (PERSISTENT_DIRECTORY / "exited").exists():
+        (PERSISTENT_DIRECTORY / "exited").touch()
+        os._exit(1)
+    call_store(request)
+    return 200
 
 
 def serve_full_disk(request: Request) -> int:

@@ -46,6 +46,16 @@ sealed interface Discovery {
     /** A failed check has begun to pass after {@code delaySeconds}, and a resend or the runs without faults explain that. */
     record RepairedCheck(ExperimentKey experiment, long delaySeconds) implements Discovery {}
 
+    /** The check of a run has failed in a shared window, which is being repeated. A {@link ResolvedSuspicion} follows, unless that is interrupted. */
+    record Suspicion(UUID id, ExperimentKey experiment, String reason) implements Discovery {}
+
+    /** Further windows have examined the {@link Suspicion} with {@code id}. */
+    record ResolvedSuspicion(UUID id) implements Discovery {}
+
+    /** The calls of the first run of {@code processId} that no later run has made so far; see {@link FirstStartCalls}. */
+    record UnmatchedCalls(UUID processId, ExperimentKey experiment, List<FirstStartCalls.CallDigest> calls)
+            implements Discovery {}
+
     /** The failures of {@code experiment} so far had another cause than its faults. */
     record ExplainedFailures(UUID id, ExperimentKey experiment, String explanation, boolean needsRefutation)
             implements Discovery {}

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,9 @@ final class FailureLog {
     private final Map<Experiment, Long> unfinishedChecks = new HashMap<>();
 
     private final Map<Experiment, Long> repairSecondsByExperiment = new HashMap<>();
+
+    private final Map<UUID, Experiment> suspectedExperimentsById = new HashMap<>();
+    private final Set<Experiment> resolvedExperiments = new HashSet<>();
 
     private static final class Entry {
         String reason = "";
@@ -134,12 +138,39 @@ final class FailureLog {
         repairSecondsByExperiment.merge(check.experiment().toExperiment(), check.delaySeconds(), Math::max);
     }
 
+    synchronized void addSuspicion(Discovery.Suspicion suspicion) {
+        discoveries.publishDiscovery(suspicion);
+        suspectedExperimentsById.put(suspicion.id(), suspicion.experiment().toExperiment());
+        updateEntry(suspicion.experiment().toExperiment(), suspicion.reason(), false, WatchGroup.SHARED_COPY);
+    }
+
+    synchronized void resolveSuspicions(Set<Experiment> experiments) {
+        Map.copyOf(suspectedExperimentsById).forEach((id, experiment) -> {
+            if (experiments.contains(experiment)) {
+                removeSuspicion(id);
+            }
+        });
+    }
+
+    synchronized void removeSuspicion(UUID id) {
+        discoveries.publishDiscovery(new Discovery.ResolvedSuspicion(id));
+        Optional.ofNullable(suspectedExperimentsById.remove(id)).ifPresent(resolvedExperiments::add);
+    }
+
+    /** Returns whether further runs have resolved all the unfinished checks of {@code experiment}. */
+    synchronized boolean isCheckResolved(Experiment experiment) {
+        return !hasUnfinishedCheck(experiment)
+                && (isCheckRepaired(experiment) || resolvedExperiments.contains(experiment));
+    }
+
+    /** Returns whether a check of {@code experiment} has failed, and the runs that were to explain that have not ended. */
     synchronized boolean hasUnfinishedCheck(Experiment experiment) {
-        return unfinishedChecks.containsKey(experiment) && !isCheckRepaired(experiment);
+        return suspectedExperimentsById.containsValue(experiment)
+                || (unfinishedChecks.containsKey(experiment) && !isCheckRepaired(experiment));
     }
 
     /** Returns whether a check of {@code experiment} has failed in another process, and one was repaired after a similar time. */
-    synchronized boolean isCheckRepaired(Experiment experiment) {
+    private boolean isCheckRepaired(Experiment experiment) {
         Long failureSeconds = unfinishedChecks.get(experiment);
         Long repairSeconds = repairSecondsByExperiment.get(experiment);
         return failureSeconds != null

@@ -1,61 +1,111 @@
 package org.ldfi.targets.http;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 
 /**
  * The calls of each request's very first run that no later run has made. They show state that outlives restarts, such as a cache in a file.
- * Names change while ldfi learns them, so it compares the number of distinct requests to each service. Thread-safe.
+ * Names change while ldfi learns them, so it compares the number of distinct requests of each service and method. Thread-safe.
  */
 final class FirstStartCalls {
     private final CallNames names;
-    private final Map<Experiment, Set<CallDigest>> unmatchedCallsByRequest = new ConcurrentHashMap<>();
+    private final DiscoveryChannel discoveries;
 
-    private record CallDigest(String service, String callName, int requestHash) {}
+    /** Identifies the first runs of this process. */
+    private final UUID processId = UUID.randomUUID();
 
-    FirstStartCalls(CallNames names) {
+    /** For each request, the unmatched calls by the process that made the first run. That process may have stopped. */
+    private final Map<Experiment, Map<UUID, List<CallDigest>>> unmatchedCallsByRequest = new HashMap<>();
+
+    private final Map<Experiment, List<Discovery.UnmatchedCalls>> adoptedCallsByRequest = new HashMap<>();
+
+    /** The requests whose unmatched calls are in the campaign's log. */
+    private final Set<Experiment> loggedRequests = new HashSet<>();
+
+    record CallDigest(String service, String callName, int requestHash) {
+        /** Returns the service and the HTTP method or command, which no naming rule changes. */
+        List<String> readOperation() {
+            return Stream.of(callName.split("\\.", 3)).limit(2).toList();
+        }
+    }
+
+    FirstStartCalls(CallNames names, DiscoveryChannel discoveries) {
         this.names = names;
+        this.discoveries = discoveries;
     }
 
     /** A first {@code run} with an error or a timeout is no evidence, because that may have caused its further calls. */
-    void addRun(Experiment faultFree, Observation run) {
-        Set<CallDigest> calls = run.streamCalls()
+    synchronized void addRun(Experiment faultFree, Observation run) {
+        List<CallDigest> calls = run.streamCalls()
                 .map(call -> new CallDigest(
                         call.getService(), call.callName(), call.request().hashCode()))
-                .collect(Collectors.toSet());
-        boolean isUndisturbed = run.failure() == null && run.countOwnFailures() == 0 && !run.hasDelaySymptom();
-        unmatchedCallsByRequest.compute(faultFree, (key, firstCalls) -> {
-            if (firstCalls == null) {
-                return isUndisturbed ? calls : Set.of();
+                .distinct()
+                .toList();
+        Map<List<String>, Integer> counts = countRequests(calls);
+        for (Discovery.UnmatchedCalls logged : adoptedCallsByRequest.getOrDefault(faultFree, List.of())) {
+            // A call that any process has matched stays matched.
+            getUnmatchedCalls(faultFree)
+                    .merge(
+                            logged.processId(),
+                            logged.calls(),
+                            (oldCalls, newCalls) ->
+                                    oldCalls.stream().filter(newCalls::contains).toList());
+        }
+        adoptedCallsByRequest.remove(faultFree);
+        getUnmatchedCalls(faultFree).replaceAll((id, firstCalls) -> {
+            Map<List<String>, Integer> firstCounts = countRequests(firstCalls);
+            List<CallDigest> unmatchedCalls = firstCalls.stream()
+                    .filter(call -> counts.getOrDefault(call.readOperation(), 0)
+                            < firstCounts.getOrDefault(call.readOperation(), 0))
+                    .toList();
+            if (!unmatchedCalls.isEmpty() || loggedRequests.contains(faultFree)) {
+                loggedRequests.add(faultFree);
+                discoveries.publishDiscovery(
+                        new Discovery.UnmatchedCalls(id, Discovery.ExperimentKey.of(faultFree), unmatchedCalls));
             }
-            Map<String, Integer> firstCounts = countRequests(firstCalls);
-            Map<String, Integer> counts = countRequests(calls);
-            return firstCalls.stream()
-                    .filter(call ->
-                            counts.getOrDefault(call.service(), 0) < firstCounts.getOrDefault(call.service(), 0))
-                    .collect(Collectors.toSet());
+            return unmatchedCalls;
         });
+        boolean isUndisturbed = run.failure() == null && run.countOwnFailures() == 0 && !run.hasDelaySymptom();
+        getUnmatchedCalls(faultFree).putIfAbsent(processId, isUndisturbed ? calls : List.of());
+    }
+
+    /** The {@code logged} calls count only once the next run of their request has been compared with them. */
+    synchronized void adoptCalls(Discovery.UnmatchedCalls logged) {
+        Experiment faultFree = logged.experiment().toExperiment();
+        loggedRequests.add(faultFree);
+        adoptedCallsByRequest
+                .computeIfAbsent(faultFree, key -> new ArrayList<>())
+                .add(logged);
+    }
+
+    private Map<UUID, List<CallDigest>> getUnmatchedCalls(Experiment faultFree) {
+        return unmatchedCallsByRequest.computeIfAbsent(faultFree, key -> new HashMap<>());
     }
 
     /** Returns the services that got more calls in the first run of {@code faultFree} than in each later one. */
-    List<String> listUnmatchedServices(Experiment faultFree) {
-        return unmatchedCallsByRequest.getOrDefault(faultFree, Set.of()).stream()
+    synchronized List<String> listUnmatchedServices(Experiment faultFree) {
+        return getUnmatchedCalls(faultFree).values().stream()
+                .flatMap(List::stream)
                 .map(CallDigest::service)
                 .distinct()
                 .sorted()
                 .toList();
     }
 
-    private Map<String, Integer> countRequests(Set<CallDigest> calls) {
+    private Map<List<String>, Integer> countRequests(List<CallDigest> calls) {
         List<String> backgroundNames = names.listBackgroundCommands();
         return calls.stream()
                 .filter(call -> !backgroundNames.contains(call.callName()))
                 .collect(Collectors.groupingBy(
-                        CallDigest::service,
+                        CallDigest::readOperation,
                         Collectors.mapping(
                                 CallDigest::requestHash, Collectors.collectingAndThen(Collectors.toSet(), Set::size))));
     }

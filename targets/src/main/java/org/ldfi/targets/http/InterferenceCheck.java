@@ -1,6 +1,7 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +134,7 @@ final class InterferenceCheck {
     private boolean verifyLateFailure(Watch watch, Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         for (int count = 0; count < RepeatPolicy.MAJORITY_RUN_COUNT; count++) {
-            if (!(new WatchGroup(bed, lease, List.of(watch))
+            if (!(new WatchGroup(bed, lease, List.of(watch), new HashSet<>())
                             .performWatches(true)
                             .get(0)
                     instanceof WatchResult.Passed)) {

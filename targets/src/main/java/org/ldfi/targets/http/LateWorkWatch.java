@@ -209,13 +209,7 @@ final class LateWorkWatch {
         int requiredPassCount = 1;
         boolean hasFailed = false;
         boolean hasNewPoint = false;
-        int spareDeviationCount = watch.trial()
-                        .knowledge()
-                        .sampledCalls
-                        .listSampledFaults(watch.getFaults())
-                        .isEmpty()
-                ? 0
-                : RepeatPolicy.MAX_UNSAMPLED_RUN_COUNT;
+        int spareDeviationCount = mayMissFaultAtRandom(watch) ? RepeatPolicy.MAX_UNSAMPLED_RUN_COUNT : 0;
         for (int voidCount = 0; voidCount < MAX_VOID_COUNT; ) {
             // A concurrent watch without faults may change these before this watch has its result.
             boolean hadIdleFailure = bed.hasIdleFailure;
@@ -284,6 +278,15 @@ final class LateWorkWatch {
         return new Decision(
                 new Sample(watch.phase(), watch.passes().get(0), null),
                 "its waits for late work kept being void, or its faults did not fire in them");
+    }
+
+    /** Returns whether a fault of {@code watch} is in a sampled call, or in a replica that callers choose at random. */
+    private static boolean mayMissFaultAtRandom(Watch watch) {
+        Knowledge knowledge = watch.trial().knowledge();
+        return !knowledge.sampledCalls.listSampledFaults(watch.getFaults()).isEmpty()
+                || watch.getFaults().faults().stream()
+                        .anyMatch(fault -> !fault.kind().isOnAttempt()
+                                && knowledge.routing.isRandom(watch.baseline(), fault.getRealService()));
     }
 
     /**

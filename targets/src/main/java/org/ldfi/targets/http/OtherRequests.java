@@ -40,8 +40,24 @@ final class OtherRequests {
     FailedRequest findFailedRequest(
             Trial trial, Baseline baseline, Lease lease, RunMode mode, boolean awaitsReconnection)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        return findFailedRequest(trial, baseline, lease, mode, awaitsReconnection, Set.of());
+    }
+
+    /** As above, without {@code skippedRequests}. */
+    @Nullable
+    FailedRequest findFailedRequest(
+            Trial trial,
+            Baseline baseline,
+            Lease lease,
+            RunMode mode,
+            boolean awaitsReconnection,
+            Set<Request> skippedRequests)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Experiment experiment = trial.experiment();
         for (Request request : listRequests(trial)) {
+            if (skippedRequests.contains(request)) {
+                continue;
+            }
             Trial other = Trial.beginTrial(
                     bed,
                     new Experiment(

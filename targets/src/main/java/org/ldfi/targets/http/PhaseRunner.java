@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CheckRunner.Check;
 import org.ldfi.targets.http.CopyPool.Lease;
@@ -201,16 +202,22 @@ final class PhaseRunner {
                 : null;
     }
 
-    /** Returns whether another request also fails after a run without faults. */
+    /** Returns whether another request also fails after a run without faults. That excuses all other runs, so it must happen twice. */
     private boolean failsWithoutFaults(int phase)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        driver.restartInPhase(phase, false);
-        driver.executeRun(FaultSet.EMPTY, RunMode.PROBING);
-        OtherRequests.FailedRequest other = sendOtherRequests();
-        if (other != null) {
-            bed.otherRequests.addConflict(trial.experiment().request(), other.request());
+        Set<Request> failedRequests = new HashSet<>();
+        while (true) {
+            driver.restartInPhase(phase, false);
+            driver.executeRun(FaultSet.EMPTY, RunMode.PROBING);
+            OtherRequests.FailedRequest other = sendOtherRequests();
+            if (other == null) {
+                return false;
+            }
+            if (!failedRequests.add(other.request())) {
+                bed.otherRequests.addConflict(trial.experiment().request(), other.request());
+                return true;
+            }
         }
-        return other != null;
     }
 
     /** Returns how {@code check} fails after later requests, which may have committed what its run left; or null. */

@@ -167,7 +167,8 @@ final class RepeatPolicy {
         if (counted.size() == 1 && counted.get(0).run().hasHung()) {
             return chooseSample(counted);
         }
-        int streakLength = countLimitedRuns(plan, samples.subList(samples.size() - voidStreakLength, samples.size()));
+        int streakLength = countLimitedRuns(
+                plan.hasSampledFault(), samples.subList(samples.size() - voidStreakLength, samples.size()));
         if (voidStreakLength >= MAX_UNSAMPLED_RUN_COUNT
                 || streakLength >= REFUTATION_PASS_COUNT
                 || (streakLength >= MIN_VOID_RUN_COUNT && hasExpired(lastCountedNanos))) {
@@ -185,15 +186,17 @@ final class RepeatPolicy {
         boolean isOverdue = recurrenceCount >= MIN_RECURRENCE_COUNT
                 && counted.stream().noneMatch(Sample::hasFailed)
                 && clockNanos.getAsLong() - startNanos >= MAX_REFUTATION_TIME.toNanos();
-        return isOverdue || countLimitedRuns(plan, samples) >= MAX_RUN_COUNT + 2 * plan.passCount()
+        return isOverdue
+                        || countLimitedRuns(plan.hasSampledFault() || plan.hasRoutedCrash(), samples)
+                                >= MAX_RUN_COUNT + 2 * plan.passCount()
                 ? describeFlakiness()
                 : null;
     }
 
-    /** Counts {@code runs} without the passes that lacked a sampled call, which only {@link #MAX_UNSAMPLED_RUN_COUNT} limits. */
-    private static int countLimitedRuns(Plan plan, List<Sample> runs) {
+    /** Counts {@code runs}. If {@code mayMissFault}, the passes that did not meet a sampled call or a hung replica are left out. */
+    private static int countLimitedRuns(boolean mayMissFault, List<Sample> runs) {
         return (int) runs.stream()
-                .filter(sample -> !plan.hasSampledFault()
+                .filter(sample -> !mayMissFault
                         || sample.hasFailed()
                         || sample.voidCause() != RunClassifier.VoidCause.UNFIRED_FAULT)
                 .count();

@@ -42,7 +42,7 @@ final class TestBed implements AutoCloseable {
     final FailureLog failures = new FailureLog(discoveries);
     final UntracedCalls untraced;
     final BackgroundCommands backgroundCommands = new BackgroundCommands(names);
-    final FirstStartCalls firstStartCalls = new FirstStartCalls(names);
+    final FirstStartCalls firstStartCalls;
     final OtherRequests otherRequests = new OtherRequests(this);
     final InterferenceCheck interference = new InterferenceCheck(this);
 
@@ -92,6 +92,7 @@ final class TestBed implements AutoCloseable {
 
         this.pool = new CopyPool(file, names, client, exclusiveAccess.getRevocationFile());
         this.executor = new RunExecutor(file, client, settleTimes, untraced, backgroundCommands);
+        this.firstStartCalls = new FirstStartCalls(names, discoveries);
         this.gaps = new CoverageGaps(this);
     }
 
@@ -118,6 +119,12 @@ final class TestBed implements AutoCloseable {
             failures.addUnfinishedCheck(check);
         } else if (discovery instanceof Discovery.RepairedCheck check) {
             failures.addRepairedCheck(check);
+        } else if (discovery instanceof Discovery.Suspicion suspicion) {
+            failures.addSuspicion(suspicion);
+        } else if (discovery instanceof Discovery.ResolvedSuspicion resolved) {
+            failures.removeSuspicion(resolved.id());
+        } else if (discovery instanceof Discovery.UnmatchedCalls calls) {
+            firstStartCalls.adoptCalls(calls);
         } else if (discovery instanceof Discovery.ExplainedFailures explained) {
             failures.addExplanation(explained);
         } else if (discovery instanceof Discovery.SettleTime time) {

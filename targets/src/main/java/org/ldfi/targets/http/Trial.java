@@ -9,7 +9,7 @@ import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /**
  * One attempt to answer an experiment. It ends with an {@link OutdatedRunException} as soon as the names of calls change,
- * late work shows that its runs ended too early, or a repair explains the unfinished check that it counts as a failure. Thread-safe.
+ * late work shows that its runs ended too early, or further runs resolve the unfinished check that it counts as a failure. Thread-safe.
  */
 record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settleVersion, boolean hasUnfinishedCheck) {
     static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -31,7 +31,7 @@ record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settle
     boolean isCurrent() {
         return bed.getKnowledge().version == knowledge.version
                 && bed.settleTimes.getVersion(experiment) == settleVersion
-                && !(hasUnfinishedCheck && bed.failures.isCheckRepaired(experiment));
+                && !(hasUnfinishedCheck && bed.failures.isCheckResolved(experiment));
     }
 
     void checkCurrent() throws TargetException {

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CheckRunner.Check;
 import org.ldfi.targets.http.CopyPool.Lease;
@@ -27,12 +29,15 @@ import org.ldfi.targets.http.TestBed.OutdatedRunException;
  * their checks are repeated, and serves their requests without faults before a last repeat.
  */
 final class WatchGroup {
+    static final String SHARED_COPY = "other runs had shared its copy";
+
     private static final Duration FIRST_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final TestBed bed;
     private final Lease lease;
     private final List<Watch> watches;
     private final List<WatchResult> results;
+    private final Set<Experiment> suspects;
 
     /** The watches whose runs have passed, and have shown nothing since. */
     private final List<Member> members = new ArrayList<>();
@@ -42,7 +47,9 @@ final class WatchGroup {
 
     private record Member(int index, Watch watch, CopyDriver driver, Observation run, Check check) {}
 
-    WatchGroup(TestBed bed, Lease lease, List<Watch> watches) {
+    /** {@code suspects} receives each experiment for which a {@link Discovery.Suspicion} is logged. */
+    WatchGroup(TestBed bed, Lease lease, List<Watch> watches, Set<Experiment> suspects) {
+        this.suspects = suspects;
         this.bed = bed;
         this.lease = lease;
         this.watches = watches;
@@ -167,8 +174,7 @@ final class WatchGroup {
     private void suspectRun(int index, WatchResult.Suspected suspected) {
         results.set(index, suspected);
         if (suspected.failure() != null) {
-            bed.failures.addFailure(
-                    watches.get(index).trial().experiment(), suspected.failure(), "other runs had shared its copy");
+            bed.failures.addFailure(watches.get(index).trial().experiment(), suspected.failure(), SHARED_COPY);
         }
     }
 
@@ -234,10 +240,13 @@ final class WatchGroup {
             if (failure != null && isAlone) {
                 failGroup(member.run().withFailure(failure), checkedTime);
             } else if (failure != null) {
-                suspectRun(
-                        member.index(),
-                        new WatchResult.Suspected(
-                                failuresByIndex.size(), failure, isIsolated || bed.file.keepsStatePerRun()));
+                boolean isCausedByGroup = isIsolated || bed.file.keepsStatePerRun();
+                Experiment experiment = member.watch().trial().experiment();
+                if (isCausedByGroup && experiment.faults().size() > 0 && suspects.add(experiment)) {
+                    bed.failures.addSuspicion(new Discovery.Suspicion(
+                            UUID.randomUUID(), Discovery.ExperimentKey.of(experiment), failure.reason()));
+                }
+                suspectRun(member.index(), new WatchResult.Suspected(failuresByIndex.size(), failure, isCausedByGroup));
             }
         }
         members.removeIf(member -> failuresByIndex.containsKey(member.index()));
@@ -272,14 +281,46 @@ final class WatchGroup {
     /** Returns null also if {@code watch} has no faults and is alone: it then shows which requests fail anyway. */
     private @Nullable Observation findFailingOtherRequest(Watch watch, boolean awaitsReconnection)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        while (true) {
-            OtherRequests.FailedRequest other = bed.otherRequests.findFailedRequest(
-                    watch.trial(), watch.baseline(), lease, RunMode.JUDGED, awaitsReconnection);
-            if (other == null || !isAlone || watch.getFaults().size() > 0) {
-                return other == null ? null : other.run();
-            }
-            bed.otherRequests.addConflict(watch.trial().experiment().request(), other.request());
+        if (!isAlone || watch.getFaults().size() > 0) {
+            OtherRequests.FailedRequest other = sendOtherRequests(watch, awaitsReconnection, Set.of());
+            return other == null ? null : other.run();
         }
+        Set<Request> failedRequests = collectFailedRequests(watch, awaitsReconnection);
+        if (!failedRequests.isEmpty()) {
+            // What happens without faults excuses all other runs, so it must happen twice.
+            CopyDriver driver = new CopyDriver(watch.trial(), watch.baseline(), lease);
+            driver.restartInPhase(watch.phase(), true);
+            driver.executeRun(FaultSet.EMPTY, RunMode.PROBING);
+            watch.trial().awaitTime(bed.file.timing().lateWindow());
+            driver.findFailingRequest(RunMode.JUDGED, awaitsReconnection);
+            failedRequests.retainAll(collectFailedRequests(watch, awaitsReconnection));
+            failedRequests.forEach(request ->
+                    bed.otherRequests.addConflict(watch.trial().experiment().request(), request));
+        }
+        return null;
+    }
+
+    private Set<Request> collectFailedRequests(Watch watch, boolean awaitsReconnection)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Set<Request> failedRequests = new HashSet<>();
+        while (true) {
+            OtherRequests.FailedRequest other = sendOtherRequests(watch, awaitsReconnection, failedRequests);
+            if (other == null) {
+                return failedRequests;
+            }
+            failedRequests.add(other.request());
+            bed.failures.addFailure(
+                    watch.trial().experiment(),
+                    Objects.requireNonNull(other.run().failure()),
+                    "no fault was injected");
+        }
+    }
+
+    private OtherRequests.@Nullable FailedRequest sendOtherRequests(
+            Watch watch, boolean awaitsReconnection, Set<Request> skippedRequests)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        return bed.otherRequests.findFailedRequest(
+                watch.trial(), watch.baseline(), lease, RunMode.JUDGED, awaitsReconnection, skippedRequests);
     }
 
     private void failGroup(Observation run, @Nullable Duration checkLifetime) {

@@ -3,10 +3,14 @@ package org.ldfi.targets.http;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /** Repeats a {@link WatchGroup} in which something has failed. The faults of other sets explain a failure only if it recurs with them. */
 final class WatchRepeater {
@@ -15,7 +19,22 @@ final class WatchRepeater {
     /** Returns the result of each of {@code watches}; {@code isWholeSystem} is as in {@link WatchGroup#performWatches}. */
     static List<WatchResult> performWatches(TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        List<WatchResult> firstResults = performGroup(bed, lease, watches, isWholeSystem);
+        Set<Experiment> suspects = new HashSet<>();
+        try {
+            List<WatchResult> results = repeatGroup(bed, lease, watches, isWholeSystem, suspects);
+            bed.failures.resolveSuspicions(suspects);
+            return results;
+        } catch (DisturbedRunException | OutdatedRunException e) {
+            // A discovery makes these runs void. An interruption does not, so it leaves the suspicions unresolved.
+            bed.failures.resolveSuspicions(suspects);
+            throw e;
+        }
+    }
+
+    private static List<WatchResult> repeatGroup(
+            TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem, Set<Experiment> suspects)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        List<WatchResult> firstResults = performGroup(bed, lease, watches, isWholeSystem, suspects);
         if (firstResults.stream().noneMatch(WatchRepeater::isSuspectedOfFailure)) {
             return firstResults;
         }
@@ -23,7 +42,7 @@ final class WatchRepeater {
         for (int count = 0;
                 count < RepeatPolicy.MAJORITY_RUN_COUNT && results.stream().noneMatch(WatchRepeater::hasFailure);
                 count++) {
-            results = performGroup(bed, lease, watches, true);
+            results = performGroup(bed, lease, watches, true, suspects);
         }
         for (int index = 0; index < watches.size(); index++) {
             if (firstResults.get(index) instanceof WatchResult.Suspected suspected
@@ -37,10 +56,11 @@ final class WatchRepeater {
     }
 
     /** Makes all {@code watches} suspects of a failure that a resumed process may have caused, unless that cause is confirmed. */
-    private static List<WatchResult> performGroup(TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem)
+    private static List<WatchResult> performGroup(
+            TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem, Set<Experiment> suspects)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         try {
-            return new WatchGroup(bed, lease, watches).performWatches(isWholeSystem);
+            return new WatchGroup(bed, lease, watches, suspects).performWatches(isWholeSystem);
         } catch (DisturbedRunException e) {
             CrashRecovery.ResumeFailure resume = e.resumeFailure;
             if (resume != null) {

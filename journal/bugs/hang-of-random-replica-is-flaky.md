@@ -1,0 +1,12 @@
+# The hang of a replica that callers choose at random was flaky
+
+Found by an independent model tester.
+
+**How it showed.** A correct fallback to one of three replicas got no verdict under `--fault-kinds crash,hang`.
+
+**Cause.** A watched run must fire its faults, and ten that did not ended the watch. Only about a third of the runs, or fewer, met the hung replica.
+
+**Fix.** Such a watch gets the 132 further runs that a fault in a sampled call has. They need no window. Runs that miss the replica no longer count toward
+the limit of an experiment either, which the test reached next.
+
+**Test.** `RetainedEvidenceIT.theHangOfAReplicaPassesAlthoughManyWatchedRunsChooseAnother`.
