@@ -7,10 +7,11 @@ then hid one at `/ship`.
 
 **Cause.** Any two words of six letters or more that replaced each other gave a mask.
 
-**Fix.** Words without a digit need a third variant, which a generated value has in the next run. A fault that names the mask confirms it too, so workers agree
-and stored findings replay.
+**Fix.** `EndpointWords` spares a word of only first requests and one of only later requests. A fault that names the mask confirms it, so workers agree and
+stored findings replay. The first fix required three variants instead. Another independent model tester broke it with a word that a service chooses at its
+start, and with ids beside the words.
 
-**Test.** `CoverageIT.twoEndpointsThatReplaceEachOtherAreNoGeneratedValue`.
+**Test.** `twoEndpointsThatReplaceEachOtherAreNoGeneratedValue` and `onlyTheVaryingSegmentOfAPathIsMasked` in `CoverageIT`.
 
-**Cost.** The fault ids and finding ids of such calls change. Three endpoints in one position still give [a mask that covers
+**Cost.** The fault ids and finding ids of such calls change. Endpoints that alternate in later requests still give [a mask that covers
 constants](path-mask-covers-constant.md).

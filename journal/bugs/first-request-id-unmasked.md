@@ -11,4 +11,4 @@ defect.
 
 **Test.** `CoverageIT.generatedIdInACallOfOnlyTheFirstRequestIsMasked`.
 
-**Cost.** One or two restarts for each baseline of such a system.
+**Cost.** One restart for each baseline of such a system.

@@ -69,6 +69,14 @@ class CoverageIT {
         assertThat(injection.assertExitCode(ExitCode.OK).out()).contains("the response has status 500");
     }
 
+    @ParameterizedTest
+    @CsvSource({"signup-id, charge", "layout, layouts"})
+    void onlyTheVaryingSegmentOfAPathIsMasked(String variant, String endpoint) throws IOException {
+        runCampaign(variant, REQUEST + "repeats: 1", "error").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).containsExactly("error:store.get." + endpoint + "._@1");
+    }
+
     @Test
     void outboxOnAPolledPathLeavesTheVerdictIncomplete() throws IOException {
         CommandResult run = runCampaign("outbox", REQUEST + "settle_ms: 100", "error");

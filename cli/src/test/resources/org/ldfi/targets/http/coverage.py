@@ -13,6 +13,7 @@ from pathlib import Path
 
 VARIANT = sys.argv[1]
 request_numbers = itertools.count(1)
+start_count = 0
 outbox: list[str] = []
 is_subscribed = threading.Event()
 call_results: list[bool] = []
@@ -79,9 +80,12 @@ def handle_request(path: str, context: dict[str, str]) -> int:
     if VARIANT.startswith("key-") and next(request_numbers) == 1:
         key = "".join(secrets.choice(VARIANT.partition("-")[2]) for _ in range(24))
         return 200 if call_service("store", "/keys/" + key, context) else 500
-    if VARIANT == "signup":
-        call_service("store", "/signup" if next(request_numbers) == 1 else "/signin", context)
-        return 200 if call_service("store", "/charge", context) else 500
+    if VARIANT.startswith("signup"):
+        suffix = f"/{secrets.randbits(80)}" if VARIANT == "signup-id" else ""
+        call_service("store", ("/signup" if next(request_numbers) == 1 else "/signin") + suffix, context)
+        return 200 if call_service("store", "/charge" + suffix, context) else 500
+    if VARIANT == "layout":
+        return 200 if call_service("store", "/layouts/" + ["control", "treatment"][start_count % 2], context) else 500
     return 200
 
 
@@ -99,6 +103,10 @@ class Handler(BaseHTTPRequestHandler):
     do_POST = do_GET
 
 
+if VARIANT == "layout" and os.environ["LDFI_INSTANCE"] == "front.0":
+    with open("../starts.log", "ab") as start_log:
+        start_log.write(b".")
+        start_count = start_log.tell()
 if VARIANT == "outbox" and os.environ["LDFI_INSTANCE"] == "front.0":
     threading.Thread(target=relay_outbox, daemon=True).start()
 if VARIANT.endswith("watch") and os.environ["LDFI_INSTANCE"] == "front.0":

@@ -286,6 +286,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
             if (run.failure() != null) {
                 break;
             }
+            bed.names.endpointWords.addRun(run, runs.size() == 1);
             if (runs.size() > 1) {
                 messages.addRun(lease.copy().getRegistry().getLatestExemptMessages());
                 bed.names.learnMasks(runs.get(runs.size() - 2), run);
@@ -349,27 +350,25 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         return executeRun(lease);
     }
 
-    /** Only other first requests show which values vary in a call that no later one of {@code runs} makes. */
+    /** Only another first request shows which values vary in a call that no later one of {@code runs} makes. */
     private void learnFirstRunMasks(Lease lease, List<Observation> runs)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        Set<String> names = runs.stream()
+        Set<String> laterNames = runs.stream()
                 .skip(1)
                 .flatMap(Observation::streamCalls)
                 .map(Call::callName)
-                .collect(Collectors.toCollection(HashSet::new));
-        Observation run = runs.get(0);
-        for (int runCount = 1;
-                runCount < CallNames.MIN_GENERATED_WORD_COUNT
-                        && names.addAll(run.streamCalls().map(Call::callName).toList());
-                runCount++) {
-            run = executeFirstRun(lease);
-            Failure failure = run.failure();
-            if (failure != null) {
-                bed.failures.addFailure(experiment, failure, "no fault was injected");
-                return;
-            }
+                .collect(Collectors.toSet());
+        if (runs.get(0).streamCalls().map(Call::callName).allMatch(laterNames::contains)) {
+            return;
+        }
+        Observation run = executeFirstRun(lease);
+        Failure failure = run.failure();
+        if (failure == null) {
+            bed.names.endpointWords.addRun(run, true);
             bed.names.learnMasks(runs.get(0), run);
             trial.checkCurrent();
+        } else {
+            bed.failures.addFailure(experiment, failure, "no fault was injected");
         }
     }
 

@@ -41,9 +41,6 @@ final class CallNames {
     /** Precedes the replica's index in the name of a call that goes to several replicas at once. */
     static final String INSTANCE_INFIX = ".-replica";
 
-    /** Fewer words without a digit in one position of a path are endpoints, such as {@code /signup} and {@code /signin}. */
-    static final int MIN_GENERATED_WORD_COUNT = 3;
-
     private static final Pattern INSTANCE_SUFFIX = Pattern.compile(Pattern.quote(INSTANCE_INFIX) + "[0-9]+");
     private static final Pattern BODY_SUFFIXES = Pattern.compile("\\.([0-9a-f]{8}|_)(" + RequestFields.SUFFIX + ")*");
 
@@ -62,6 +59,8 @@ final class CallNames {
 
     final TrafficProfile traffic = new TrafficProfile(this::recordTrafficChange);
 
+    final EndpointWords endpointWords = new EndpointWords();
+
     /** The plain TCP services whose commands the proxy cannot delimit. */
     final Set<String> servicesWithUnknownProtocol = ConcurrentHashMap.newKeySet();
 
@@ -75,10 +74,6 @@ final class CallNames {
     private final List<List<String>> templates = new CopyOnWriteArrayList<>();
     /** Those of {@link #templates} that were learned from query values with slashes. */
     private final List<List<String>> slashTemplates = new CopyOnWriteArrayList<>();
-    /** The names that differ in words, and have replaced each other, by the name that a mask would give them. */
-    private final Map<String, Set<String>> variantsByMaskedName = new HashMap<>();
-    /** The names of the calls that faults have been aimed at. */
-    private final Set<String> faultedNames = new HashSet<>();
 
     private final Set<String> namesByBody = ConcurrentHashMap.newKeySet();
     private final Set<String> namesByInstance = ConcurrentHashMap.newKeySet();
@@ -165,11 +160,8 @@ final class CallNames {
 
     /** Adopts the masks of words, and the replicas and fields of racing calls, that the names in {@code faults} state. */
     synchronized void adoptNames(FaultSet faults) {
-        for (String name : streamCallNames(faults).toList()) {
-            if (faultedNames.add(name)) {
-                variantsByMaskedName.getOrDefault(name, Set.of()).forEach(variant -> addTemplate(variant, name));
-            }
-        }
+        streamCallNames(faults)
+                .forEach(name -> endpointWords.adoptName(name).forEach(variant -> addTemplate(variant, name)));
         for (Fault fault : faults.faults()) {
             for (String attempt : CallAlias.listAttempts(fault)) {
                 INSTANCE_SUFFIX
@@ -486,7 +478,7 @@ final class CallNames {
         boolean hasSlashes = mergeNames(callName, otherName) == null;
         if (template != null
                 && !(hasSlashes ? slashTemplates : templates).contains(template)
-                && confirmMask(String.join(".", template), callName, otherName)) {
+                && endpointWords.confirmMask(String.join(".", template), callName, otherName)) {
             templates.add(template);
             if (hasSlashes) {
                 slashTemplates.add(template);
@@ -500,16 +492,6 @@ final class CallNames {
                     .orElse(maskedName);
             recordChange(null);
         }
-    }
-
-    /** Counts two names that have replaced each other, and returns whether they shall become {@code commonName}. */
-    private boolean confirmMask(String commonName, String callName, String otherName) {
-        if (faultedNames.contains(commonName) || !NameTemplates.differsInWord(callName, otherName)) {
-            return true;
-        }
-        Set<String> variants = variantsByMaskedName.computeIfAbsent(commonName, name -> new HashSet<>());
-        variants.addAll(List.of(callName, otherName));
-        return variants.size() >= MIN_GENERATED_WORD_COUNT;
     }
 
     private void recordChange(@Nullable String publishedName) {

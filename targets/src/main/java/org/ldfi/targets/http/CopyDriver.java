@@ -122,6 +122,9 @@ final class CopyDriver {
             degradedRequestNumber = requestCount;
         }
         if (faults.size() == 0 && isOwnBaseline) {
+            if (requestCount > 1 && !lease.copy().getRegistry().hasServedFaults()) {
+                bed.names.endpointWords.addRun(latestRun, false);
+            }
             if (latestRun.failure() == null) {
                 // A known call with a new value in its name is no rare call.
                 bed.names.learnMasks(baseline.getLastRun(), latestRun);

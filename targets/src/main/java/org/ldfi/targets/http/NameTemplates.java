@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and matches templates: the segments of a call's name, with a mask for each value that varies. */
@@ -12,8 +11,6 @@ final class NameTemplates {
     private static final Pattern SEGMENT_SEPARATOR = Pattern.compile("\\.");
     /** A path segment that may be generated. Plain short words that differ are different endpoints. */
     private static final Pattern GENERATED_SEGMENT = Pattern.compile("(?!-replica)(.*[0-9].*|.{6,})");
-
-    private static final Pattern WORD = Pattern.compile("[A-Za-z][A-Za-z_-]*");
     /** A segment that has no {@code =} but Base64 padding is no parameter. */
     private static final Pattern KEYLESS_SEGMENT = Pattern.compile("[^=]*+=*");
     /** A query parameter whose value ends with Base64 padding. Group 1 is its key. */
@@ -67,16 +64,6 @@ final class NameTemplates {
             }
         }
         return template;
-    }
-
-    /** Returns whether two names have different words in one position of their paths. */
-    static boolean differsInWord(String name, String otherName) {
-        List<String> segments = splitName(joinQueryValues(name));
-        List<String> others = splitName(joinQueryValues(otherName));
-        return IntStream.range(0, Math.min(segments.size(), others.size()))
-                .anyMatch(index -> !segments.get(index).equals(others.get(index))
-                        && WORD.matcher(segments.get(index)).matches()
-                        && WORD.matcher(others.get(index)).matches());
     }
 
     static boolean matchesTemplate(List<String> segments, List<String> template) {

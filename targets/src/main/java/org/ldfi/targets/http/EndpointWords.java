@@ -1,0 +1,64 @@
+package org.ldfi.targets.http;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Tells two endpoints from a generated value. A word in a path of only the first request after a start, such as {@code /signup}, and one
+ * of only later requests, such as {@code /signin}, are endpoints. Thread-safe.
+ */
+final class EndpointWords {
+    private static final Pattern WORD = Pattern.compile("[A-Za-z][A-Za-z_-]*");
+
+    private final Set<Word> firstWords = new HashSet<>();
+    private final Set<Word> laterWords = new HashSet<>();
+    /** The names that a mask has spared, by the name that it would give them. */
+    private final Map<String, List<String>> variantsByMaskedName = new HashMap<>();
+    /** The names of the calls that faults have been aimed at. */
+    private final Set<String> faultedNames = new HashSet<>();
+
+    private record Word(String service, int index, String text) {}
+
+    /** Records the words of {@code run}, which has no faults and follows none. */
+    synchronized void addRun(Observation run, boolean isFirstRequest) {
+        run.streamCalls()
+                .forEach(call -> (isFirstRequest ? firstWords : laterWords).addAll(listWords(call.callName())));
+    }
+
+    /** Returns whether two names that have replaced each other shall become {@code maskedName}. */
+    synchronized boolean confirmMask(String maskedName, String name, String otherName) {
+        if (faultedNames.contains(maskedName)
+                || !(replacesFirstWord(name, otherName) || replacesFirstWord(otherName, name))) {
+            return true;
+        }
+        variantsByMaskedName.put(maskedName, List.of(name, otherName));
+        return false;
+    }
+
+    /** Confirms the mask in {@code faultedName}, as another process or release has learned it, and returns the names that it had spared. */
+    synchronized List<String> adoptName(String faultedName) {
+        return faultedNames.add(faultedName) ? variantsByMaskedName.getOrDefault(faultedName, List.of()) : List.of();
+    }
+
+    private boolean replacesFirstWord(String laterCall, String firstCall) {
+        return listWords(firstCall).stream()
+                .filter(word -> firstWords.contains(word) && !laterWords.contains(word))
+                .anyMatch(word -> listWords(laterCall).stream()
+                        .anyMatch(later -> later.index() == word.index()
+                                && laterWords.contains(later)
+                                && !firstWords.contains(later)));
+    }
+
+    private static List<Word> listWords(String name) {
+        List<String> segments = NameTemplates.splitName(NameTemplates.joinQueryValues(name));
+        return IntStream.range(2, segments.size())
+                .mapToObj(index -> new Word(segments.get(0), index, segments.get(index)))
+                .filter(word -> WORD.matcher(word.text()).matches())
+                .toList();
+    }
+}
