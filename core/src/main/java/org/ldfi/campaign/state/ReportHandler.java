@@ -136,7 +136,7 @@ final class ReportHandler {
         }
         boolean isFirst = !countedTaskIds.get((int) result.getTaskId());
         if (effect == Search.Effect.IGNORED) {
-            return isFirst ? Disposition.DISPOSITION_DISCARDED : countDuplicate();
+            return isFirst ? Disposition.DISPOSITION_DISCARDED : classifyCopy(report);
         }
         data.addResult(result, report.getIsCompressed());
         countedTaskIds.set((int) result.getTaskId());
@@ -199,7 +199,17 @@ final class ReportHandler {
         campaign.trackCompleteSize(step);
     }
 
-    private Disposition countDuplicate() {
+    /** A worker with a later plan cannot run a probe. Its answer is no conflict, and no copy of the saved result either. */
+    private Disposition classifyCopy(TaskReport report) {
+        if (report.getResult().hasRan()
+                && TaskReports.parseRun(report).getExperiment().getProbeId() != 0
+                && report.getResult().getRan().getJudgement().getOutcome()
+                        != data.findResult(report.getResult().getTaskId())
+                                .getRan()
+                                .getJudgement()
+                                .getOutcome()) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
         summary.setDuplicateResultCount(summary.getDuplicateResultCount() + 1);
         return Disposition.DISPOSITION_DUPLICATE;
     }
@@ -211,7 +221,7 @@ final class ReportHandler {
             return Disposition.DISPOSITION_DISCARDED;
         }
         if (!result.hasRan() || !Verdicts.retractOnConflict(record, data.findResult(result.getTaskId()), report)) {
-            return countDuplicate();
+            return classifyCopy(report);
         }
         record.setEndCount(record.getEndCount() + 1);
         campaign.requireEndRecord(step);

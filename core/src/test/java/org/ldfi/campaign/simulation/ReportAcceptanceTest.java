@@ -94,6 +94,20 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
         assertThat(cluster.getCampaign(id).getSearch()).isSameAs(search);
     }
 
+    @Test
+    void aResultOfAnEarlierSearchDoesNotCountForTheTaskThatReusesItsId() {
+        long id = cluster.submit(definePassingCampaign().setExperimentDelayMs(1_000));
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getSearch().getExperimentCount() > 0, TIMEOUT_MS);
+        TaskReport.Builder earlierResult =
+                findCommittedReport(report -> report.getResult().hasRan());
+
+        sendDiscovery("", false);
+
+        assertThat(sendReport(earlierResult)).isEqualTo(Disposition.DISPOSITION_DISCARDED);
+        assertThat(cluster.getCampaign(id).getSearch().findOpenTask(earlierResult.getTaskId()))
+                .isNotNull();
+    }
+
     /** Sends the failure of a counted pass, or else a discovery that invalidates all results. */
     private void sendDiscovery(String targetVersion, boolean isFailure) {
         TaskReport.Builder pass =
@@ -186,13 +200,30 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
         cluster.getTarget("example").probeBehaviour = (host, trace) -> trace;
         cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(500)), 10 * TIMEOUT_MS);
 
-        sendReport(toFailure(
-                findCommittedReport(report -> SolverCodec.parseMessage(TaskMessage.Run.parser(), report.getRun())
-                                .getExperiment()
-                                .getProbeId()
-                        > 0)));
+        sendReport(toFailure(findCommittedProbe()));
 
         assertThat(cluster.getStatus(1).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyOfAProbeIsADuplicateOnlyIfItAgrees(boolean hasEnded) {
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, 2, SearchOptions.Mode.GUARDED);
+        cluster.getTarget("example").probeBehaviour = (host, trace) -> trace;
+        long id = cluster.submit(definition.setExperimentDelayMs(500));
+        Search search = cluster.getCampaign(id).getSearch();
+        cluster.simulator.runUntil(
+                () -> search.streamExperiments(0)
+                        .anyMatch(run -> run.experiment().isProbe()),
+                TIMEOUT_MS);
+        if (hasEnded) {
+            cluster.awaitEnd(id, 10 * TIMEOUT_MS);
+        }
+
+        assertThat(sendReport(findCommittedProbe())).isEqualTo(Disposition.DISPOSITION_DUPLICATE);
+        assertThat(sendReport(toFailure(findCommittedProbe()))).isEqualTo(Disposition.DISPOSITION_DISCARDED);
+        assertThat(cluster.getCampaign(id).isRunning()).isEqualTo(!hasEnded);
     }
 
     @Test
@@ -456,6 +487,13 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
     private void awaitPass(CampaignDefinition.Builder definition) {
         assertThat(cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS).getVerdict())
                 .isEqualTo(Verdict.VERDICT_NO_BUG);
+    }
+
+    private TaskReport.Builder findCommittedProbe() {
+        return findCommittedReport(report -> SolverCodec.parseMessage(TaskMessage.Run.parser(), report.getRun())
+                        .getExperiment()
+                        .getProbeId()
+                > 0);
     }
 
     private TaskReport.Builder findCommittedReport(Predicate<TaskReport> predicate) {
