@@ -10,6 +10,9 @@ Found by an independent model tester.
 
 **Rejected.** Masking every such prefix would give `cart:17` and `price:17` one id if an attribute selects between them. An extra id fails a build, but a shared one hides a defect.
 
+**What failed.** With an attribute `session`, the first fix put the random letters of `session:<id>` into the id, as another independent model tester found. The mask now applies only if
+another run without faults has the same result. So a key that only faults cause keeps its prefix.
+
 **Test.** `TableNamesTest`, `CommandCampaignIT.commandsOnDifferentTablesGiveDifferentFindings`.
 
 **Limits.** `alice:17` still has an id for each user, and so does a name that is no attribute (an expected failure in `TableNamesTest`). If an attribute selects between `cart:items` and `price:items`,

@@ -60,7 +60,10 @@ class CommandCampaignIT {
         assertThat(CampaignDirectory.open(directory.resolve("out")).readResult().findings())
                 .map(finding -> finding.cause().subject())
                 .containsExactlyInAnyOrder(
-                        "cache._.tcp.get on order", "cache._.tcp.get on price", "cache._.tcp.get on _:cart");
+                        "cache._.tcp.get on order",
+                        "cache._.tcp.get on price",
+                        "cache._.tcp.get on _:cart",
+                        "cache._.tcp.get on session");
     }
 
     private CommandResult runCampaign(String variant) throws IOException {
@@ -74,7 +77,7 @@ class CommandCampaignIT {
                   front: {start: 'exec python3 -S %s %s %s/requests'}
                   cache: {start: 'exec redis-server --bind 127.0.0.1 --port $PORT --save "" --dir $LDFI_SCRATCH_DIRECTORY', protocol: tcp}
                 request: {service: front, path: /page}
-                requests: [{user: alice}]
+                requests: [{user: alice, mode: session}]
                 """.formatted(PROGRAM, variant, directory));
         return runLdfi(
                 "run",

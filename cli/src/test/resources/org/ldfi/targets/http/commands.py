@@ -63,7 +63,9 @@ def serve_page() -> bool:
     if VARIANT == "polled":
         return send_command("GET", "flags")
     if VARIANT == "tables":
-        return all(send_command("GET", key) for key in (f"order:{len(served_paths)}", "price:1", "alice:cart"))
+        session_key = "session:" + "".join(random.choices(string.ascii_lowercase, k=12))
+        table_keys = (f"order:{len(served_paths)}", "price:1", "alice:cart", session_key)
+        return all(send_command("GET", key) for key in table_keys)
     if VARIANT == "pipeline":
         return count_pipeline_replies() != 1
     if VARIANT in ("race", "sequence"):

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.ldfi.model.Request;
 
 /**
  * The first requests after a start, with no fault. They show the states in which a later request can find the system:
@@ -110,6 +112,19 @@ record Baseline(
                         : List.of(),
                 allKeys,
                 newIdleTime);
+    }
+
+    /**
+     * Returns the function that gives the table of each call of {@code run}. An attribute of {@code request} is masked only if another run
+     * has the resulting table too, since the rest of the key may be a generated id.
+     */
+    Function<Call, String> createTableMapper(Observation run, Request request) {
+        Set<String> knownTables = runs.stream()
+                .filter(other -> !other.entry().equals(run.entry()))
+                .flatMap(Observation::streamCalls)
+                .map(call -> call.getTable(request))
+                .collect(Collectors.toSet());
+        return call -> call.getTable(knownTables.contains(call.getTable(request)) ? request : Request.EMPTY);
     }
 
     boolean hasIdleRun() {

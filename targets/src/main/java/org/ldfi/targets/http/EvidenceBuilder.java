@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,29 +46,29 @@ final class EvidenceBuilder {
     private static final int MAX_BODY_LENGTH = 2000;
 
     private final List<CallSite> refusedCalls;
-    private final Request clientRequest;
+    private final Function<Call, String> tableMapper;
     private final List<Span> spans = new ArrayList<>();
 
-    private EvidenceBuilder(List<CallSite> refusedCalls, Request clientRequest) {
-        this.clientRequest = clientRequest;
+    private EvidenceBuilder(List<CallSite> refusedCalls, Function<Call, String> tableMapper) {
+        this.tableMapper = tableMapper;
         this.refusedCalls = refusedCalls;
     }
 
     /** Returns the evidence of {@code run}, with a refused attempt for each of {@code refusedCalls} whose caller ran. */
     static Evidence buildEvidence(Observation run, List<CallSite> refusedCalls, RunNotes notes) {
-        return buildEvidence(run, refusedCalls, notes, Request.EMPTY, null);
+        return buildEvidence(run, refusedCalls, notes, call -> call.getTable(Request.EMPTY), null);
     }
 
-    /** As above, with the {@link EntryEndpoint} of {@code clientRequest} as the input of the root. */
+    /** As above, with the {@link EntryEndpoint} as the input of the root. */
     static Evidence buildEvidence(
             Observation run,
             List<CallSite> refusedCalls,
             RunNotes notes,
-            Request clientRequest,
+            Function<Call, String> tableMapper,
             @Nullable String endpoint) {
         Failure failure = run.failure();
         String result = failure == null ? null : failure.result();
-        EvidenceBuilder builder = new EvidenceBuilder(refusedCalls, clientRequest);
+        EvidenceBuilder builder = new EvidenceBuilder(refusedCalls, tableMapper);
         builder.addHandler(
                 Span.NO_PARENT,
                 FailurePath.ENTRY_PREFIX + run.entry().getService(),
@@ -181,7 +182,7 @@ final class EvidenceBuilder {
                 call.result(),
                 handlerResult == null ? 0 : 1,
                 0,
-                formatGroup(call.callerInstance(), call.getParentPath(), call.getTable(clientRequest)),
+                formatGroup(call.callerInstance(), call.getParentPath(), tableMapper.apply(call)),
                 new SpanKind.Rpc(call.instance(), 0, 0, null)));
         if (handlerResult != null) {
             addHandler(id, "handler", handlerResult, call, null);

@@ -469,7 +469,7 @@ final class ExperimentJudge {
                 FallbackCheck.refineFailure(baseline, refined, refusedCalls),
                 refusedCalls,
                 notes,
-                experiment.request(),
+                baseline.createTableMapper(run, experiment.request()),
                 EntryEndpoint.formatEndpoint(bed.file.steps(), experiment.request()));
     }
 

@@ -73,7 +73,7 @@ final class TableNames {
     }
 
     /**
-     * Returns the first table of the outer statement, or else of a subquery. After WITH, the outer table may be an alias. A null
+     * Returns the first table of the outer statement, after that of an earlier subquery; either may be common to many statements. A null
      * character precedes the parameters in {@code sample}.
      */
     private static String readSqlTable(String sample) {
@@ -83,7 +83,7 @@ final class TableNames {
         // In the arguments of these functions, FROM precedes an operand.
         BitSet functionDepths = new BitSet();
         int depth = 0;
-        boolean prefersOuterTable = !statement.matches("(?is)[\\s?]*+with\\b.*");
+        boolean hasDerivedTable = false;
         String firstTable = "";
         while (token.find()) {
             String table = token.group("table");
@@ -92,12 +92,11 @@ final class TableNames {
                 functionDepths.set(depth, token.group("function") != null);
             } else if (token.group().equals(")")) {
                 depth = Math.max(0, depth - 1);
-            } else if (depth == 0 && table == null) {
-                // The statement reads a derived table.
-                prefersOuterTable = false;
-            } else if (table != null && !functionDepths.get(depth)) {
-                if (depth == 0 || !prefersOuterTable) {
-                    return table;
+            } else if (table == null) {
+                hasDerivedTable |= depth == 0;
+            } else if (!functionDepths.get(depth)) {
+                if (depth == 0 || hasDerivedTable) {
+                    return firstTable.isEmpty() ? table : firstTable + "+" + table;
                 }
                 firstTable = firstTable.isEmpty() ? table : firstTable;
             }

@@ -25,10 +25,11 @@ class TableNamesTest {
             update  | UPDATE LOW_PRIORITY IGNORE orders SET n = 1            | orders
             select  | SELECT SUBSTRING(lower(name) FROM n) FROM orders       | orders
             select  | SELECT EXTRACT(DAY FROM (SELECT max(t) FROM orders))   | orders
-            select  | SELECT (SELECT max(n) FROM rates) * n FROM orders      | orders
+            select  | SELECT (SELECT max(n) FROM rates) * n FROM orders      | rates+orders
+            select  | SELECT EXISTS (SELECT 1 FROM orders) FROM dual         | orders+dual
             select  | SELECT * FROM (SELECT trim(f(a) FROM b) FROM orders) o | orders
             select  | SELECT * FROM (SELECT * FROM orders) o FOR UPDATE OF o | orders
-            with    | WITH u AS (UPDATE orders SET n = 1) SELECT * FROM u    | orders
+            with    | WITH u AS (UPDATE orders SET n = 1) SELECT * FROM u    | orders+u
             select  | SELECT EXISTS (SELECT 1 FROM orders)                   | orders
             get     | get cart:17                                            | cart
             set     | set note 0 0 8 from ann                                | ^^
