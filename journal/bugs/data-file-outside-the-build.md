@@ -6,7 +6,8 @@
 - **Fix:** The Python libraries, whose default `version` is ldfi's own promise, report each file that the process opens, through an audit hook. Its checksum is pinned before that
   answer is stored, so a local resume also notices a file that only faults reach. The first version missed absent files and those ending in `.py`.
   An independent model tester then found that it missed SQLite databases, which have their own audit event, and a file added to a globbed directory. A resume now also
-  starts again if its first answer has read a file that is newer than the pin. Pinning directory listings would not do: imports list the directory of the results.
+  starts again if its first answer has read an unpinned file that is newer than the last stored result. Older ones are the target's output; a first version compared with the time of the pin, and never resumed over a cache.
+  Pinning directory listings would not do: imports list the directory of the results.
   A file whose existence is only tested is still missed, and so is an added one that only runs with faults read.
 - **Open:** Other languages, child processes, services and clusters rely on the `version` or `build_id` that the user gives. Counting every nearby file would take notes and outputs for code, and
   still miss a file elsewhere. A cluster would compare files such as `/etc/hostname` between its machines. In general no fix exists: ldfi cannot see what a container or a remote

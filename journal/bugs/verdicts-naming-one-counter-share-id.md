@@ -6,7 +6,8 @@ Found by an independent model tester.
 
 **Cause.** `RootVerdict` took one test of a named counter for the cause, and dropped the verdict.
 
-**Fix.** The verdict is the cause's result, unless the blamed test determines the results of all others, or the verdict is a mesh's. That holds in every search.
+**Fix.** The verdict is the cause's result, unless it is a mesh's. That holds in every search. The first version left it out after a single test, so an
+unrelated further test changed the id, as a tester showed.
 A verdict that names several counters no longer prefers the last test. Choosing a better counter alone would not do: "orders are charged twice" and "orders are confirmed twice" name only one.
 
 **Test.** `RootVerdictTest`.

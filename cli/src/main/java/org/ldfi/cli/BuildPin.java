@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.files.SyncedFiles;
@@ -141,14 +141,25 @@ final class BuildPin {
         Stream<String> changedPaths = pinned.readChecksums().entrySet().stream()
                 .filter(entry -> !BuildWatch.computeChecksum(entry.getKey()).equals(entry.getValue()))
                 .map(Map.Entry::getKey);
-        // An older file that the pin lacks is output of the target, such as a cache.
-        Stream<String> addedPaths =
-                watch.listNewerReadFiles(pinFile).stream().filter(Predicate.not(pinned.readChecksums()::containsKey));
+        Set<String> pinnedPaths = pinned.readChecksums().keySet();
         // The runs that read these files do not run again, so the next pin must keep them.
-        watch.recordReadFiles(pinned.readChecksums().keySet());
-        return Stream.concat(changedNames, Stream.concat(changedPaths, addedPaths))
-                .map(name -> name + " has changed")
+        watch.recordReadFiles(pinnedPaths);
+        return Stream.concat(changedNames, changedPaths)
                 .findFirst()
+                .or(() -> watch.classifyUnpinnedFiles(pinnedPaths, findLastWriteMs(pinFile.resolveSibling(""))).stream()
+                        .findFirst())
+                .map(name -> name + " has changed")
                 .orElse(null);
+    }
+
+    private static long findLastWriteMs(Path stateDirectory) {
+        try (Stream<Path> paths = Files.walk(stateDirectory)) {
+            return paths.filter(Files::isRegularFile)
+                    .mapToLong(path -> path.toFile().lastModified())
+                    .max()
+                    .orElse(0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

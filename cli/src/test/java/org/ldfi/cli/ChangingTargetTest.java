@@ -124,6 +124,28 @@ class ChangingTargetTest {
     }
 
     @Test
+    void aCampaignResumesRepeatedlyOverACacheThatRunsWithFaultsWrite() throws IOException {
+        Path script = Files.writeString(
+                Files.createDirectory(directory.resolve("target")).resolve("main.py"),
+                """
+                from ldfi_plain import serve_handlers
+
+                def run_client(client):
+                    with open("%s", "a+") as cache:
+                        if client.call_instance("pay", "bank.0", 50) != "ok":
+                            cache.write("miss")
+                    return "pass"
+
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"})
+                """.formatted(directory.resolve("pages.cache")));
+        String command = "PYTHONPATH=examples/targets python3 -B " + script;
+        runCampaign(command, "--max-experiments=2").assertExitCode(ExitCode.INCOMPLETE);
+
+        assertThat(runCampaign(command, "--max-experiments=3").err()).contains("Resuming");
+        assertThat(runCampaign(command).assertExitCode(ExitCode.OK).err()).contains("Resuming");
+    }
+
+    @Test
     void aCampaignDoesNotResumeOverAChangedFileThatOnlyARunWithFaultsHasRead() throws IOException {
         Path file = Files.writeString(directory.resolve("fallback.dat"), "1");
         Path script = Files.writeString(

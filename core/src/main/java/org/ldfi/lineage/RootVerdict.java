@@ -26,12 +26,6 @@ public final class RootVerdict {
         boolean isNamed(String verdict) {
             return (" " + ExceededMaximum.removeCounters(verdict) + " ").contains(" " + key + " ");
         }
-
-        /** Returns whether the result of this test determines that of {@code other}. */
-        boolean determinesResult(FinalTest other) {
-            return key.equals(other.key)
-                    && (result.equals(Results.TRUE) ? other.atLeast <= atLeast : other.atLeast >= atLeast);
-        }
     }
 
     private RootVerdict() {}
@@ -54,13 +48,7 @@ public final class RootVerdict {
                 return refineCheck(
                         cause, result, unordered.stream().map(FinalTest::of).toList());
             }
-            return ExceededMaximum.addCounter(
-                    addVerdict(
-                            cause,
-                            result,
-                            FinalTest.of(source),
-                            tests.stream().map(FinalTest::of).toList()),
-                    result);
+            return ExceededMaximum.addCounter(addVerdict(cause, result), result);
         }
         // The client may have recovered from the failed call, so the result can be another defect than that call's.
         boolean isVerdict = !tests.isEmpty() || result.equals(Results.FINAL_CHECK_FAILED) || result.equals("invalid");
@@ -80,7 +68,7 @@ public final class RootVerdict {
         boolean namesOnlyLast = tests.stream()
                 .allMatch(test -> test.isNamed(verdict) == test.key().equals(last.key()));
         return tests.size() == 1 || namesOnlyLast
-                ? addVerdict(last.toCause(), verdict, last, tests)
+                ? addVerdict(last.toCause(), verdict)
                 : refineCheck(last.toCause(), verdict, tests);
     }
 
@@ -89,14 +77,13 @@ public final class RootVerdict {
         return tests.stream()
                 .filter(test -> test.isNamed(result))
                 .max(Comparator.comparingInt(FinalTest::atLeast))
-                .map(test -> addVerdict(cause.refine(test.toCause()), result, test, tests))
+                .map(test -> addVerdict(cause.refine(test.toCause()), result))
                 .orElseGet(() -> cause.refine("", "final check", EvidenceChecker.removeNumbers(result)));
     }
 
-    /** Adds {@code verdict} to the {@code cause} of {@code source} if another of {@code tests} may have decided it. The verdict of a mesh names the one that has. */
-    private static Cause addVerdict(Cause cause, String verdict, FinalTest source, List<FinalTest> tests) {
-        return ExceededMaximum.removeCounters(verdict).equals(ExceededMaximum.COUNTER_PREFIX + source.key())
-                        || tests.stream().allMatch(source::determinesResult)
+    /** Adds {@code verdict} to the {@code cause} of one test, since other tests may have decided it. The verdict of a mesh only names that test's counter. */
+    private static Cause addVerdict(Cause cause, String verdict) {
+        return ExceededMaximum.removeCounters(verdict).equals(ExceededMaximum.COUNTER_PREFIX + cause.subject())
                 ? cause
                 : ClientResult.addResult(cause, verdict);
     }

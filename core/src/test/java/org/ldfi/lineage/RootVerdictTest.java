@@ -36,10 +36,12 @@ class RootVerdictTest {
     }
 
     @Test
-    void verdictThatOneTestDeterminesKeepsTheIdOfThatTest() {
+    void testOfAnotherCounterKeepsTheId() {
         FinalTest last = new FinalTest("charges", 2, "true");
 
-        assertThat(RootVerdict.findCheckCause("repeated charges", List.of(new FinalTest("charges", 1, "true"), last)))
-                .isEqualTo(last.toCause());
+        assertThat(RootVerdict.findCheckCause("repeated charges", List.of(new FinalTest("emails", 2, "false"), last))
+                        .computeId())
+                .isEqualTo(RootVerdict.findCheckCause("repeated charges", List.of(last))
+                        .computeId());
     }
 }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.store.CampaignResult;
@@ -79,17 +80,16 @@ class FailedResponsesIT {
     }
 
     @Test
-    void twoBrokenFallbacksOfOneCallAreTwoFindings() {
-        assertThat(runCampaign("fallback-pricing")
-                        .readResult()
-                        .findings()
-                        .get(0)
-                        .id())
-                .isNotEqualTo(runCampaign("fallback-stock")
-                        .readResult()
-                        .findings()
-                        .get(0)
-                        .id());
+    void brokenFallbacksHaveOneFindingForEachService() {
+        assertThat(findId("fallback-pricing"))
+                .isEqualTo(findId("fallback-pricing-japan"))
+                .isNotEqualTo(findId("fallback-stock"));
+    }
+
+    @Test
+    @ExpectedFailure
+    void failedErrorReportKeepsTheId() {
+        assertThat(findId("failed-report")).isEqualTo(findId("none"));
     }
 
     @Test
@@ -130,6 +130,10 @@ class FailedResponsesIT {
                 .assertExitCode(ExitCode.OK);
     }
 
+    private String findId(String effect) {
+        return runCampaign(effect).readResult().findings().get(0).id();
+    }
+
     private Run runCampaign(String effect, Object... options) {
         Path file = new Campaigns(servicesDirectory).writeFile("services.yaml", """
                 version: 1
@@ -139,11 +143,13 @@ class FailedResponsesIT {
                 services:
                   shop: {start: 'exec python3 -S %s %s'}
                   bank: {start: 'exec python3 -S %1$s %2$s'}
+                  %4$s
                 expect: {command: 'echo violated; ! grep -s . "$LDFI_SCRATCH_DIRECTORY/violation"'}
                 """.formatted(
-                        PROGRAM,
-                        effect,
-                        effect.matches("none|late-miss|broken-option|(count|exit|miss|fallback)-.*") ? 0 : 4000));
+                PROGRAM,
+                effect,
+                effect.matches("none|late-miss|broken-option|failed-report|(count|exit|miss|fallback)-.*") ? 0 : 4000,
+                effect.equals("fallback-stock") ? "depot: {start: 'exec python3 -S " + PROGRAM + " none'}" : ""));
         Stream<Object> arguments = Stream.of("--services", file, "--max-faults=1", "--fault-kinds=error");
         return new Campaigns(root)
                 .run(effect, Stream.concat(arguments, Stream.of(options)).toArray());

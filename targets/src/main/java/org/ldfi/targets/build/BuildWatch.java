@@ -53,6 +53,7 @@ public final class BuildWatch {
 
     private final Set<Path> rewrittenFiles = new HashSet<>();
     private final Map<String, String> readChecksums = new TreeMap<>();
+    private final Set<String> readOutputs = new HashSet<>();
     private Consumer<Map<String, String>> readListener = checksums -> {};
     private volatile int generation;
     private boolean watchesNamedFiles;
@@ -131,6 +132,7 @@ public final class BuildWatch {
         Map<String, String> newChecksums = paths.stream()
                 .distinct()
                 .filter(name -> !readChecksums.containsKey(name)
+                        && !readOutputs.contains(name)
                         && NamedPaths.isPossibleInputName(name)
                         && (!new File(name).exists() || isInput(Path.of(name))))
                 .collect(Collectors.toMap(name -> name, BuildWatch::computeChecksum));
@@ -148,12 +150,22 @@ public final class BuildWatch {
         listener.accept(readChecksums);
     }
 
-    /** Returns the files that the target has read, and that were created, moved or changed after the last write to {@code referenceFile}. */
-    public synchronized List<String> listNewerReadFiles(Path referenceFile) {
-        long referenceTimeMs = referenceFile.toFile().lastModified();
-        return readChecksums.keySet().stream()
-                .filter(path -> new File(path).exists() && readChangeTimeMs(Path.of(path)) > referenceTimeMs)
+    /**
+     * Classifies the files that the target has read and that {@code pinnedPaths} lacks. Returns those that were added or changed after {@code stopTimeMs}.
+     * If there are none, all are output of the earlier runs, such as a cache, and are no longer pinned.
+     */
+    public synchronized List<String> classifyUnpinnedFiles(Set<String> pinnedPaths, long stopTimeMs) {
+        List<String> unpinnedPaths = readChecksums.keySet().stream()
+                .filter(path -> !pinnedPaths.contains(path) && new File(path).exists())
                 .toList();
+        List<String> addedPaths = unpinnedPaths.stream()
+                .filter(path -> readChangeTimeMs(Path.of(path)) > stopTimeMs)
+                .toList();
+        if (addedPaths.isEmpty()) {
+            readOutputs.addAll(unpinnedPaths);
+            readChecksums.keySet().removeAll(readOutputs);
+        }
+        return addedPaths;
     }
 
     /** Unlike the modification time, a copy cannot preserve the time of the last status change. */

@@ -18,7 +18,7 @@ final class FallbackCheck {
 
     private FallbackCheck() {}
 
-    /** If the response of {@code run} failed, adds the calls that only faults cause, and that answered 5xx although no fault hit them or their calls. */
+    /** If the response of {@code run} failed, adds the services of the calls that only faults cause, and that answered 5xx although no fault hit them or their calls. */
     static Observation refineFailure(Baseline baseline, Observation run, List<CallSite> refusedCalls) {
         Failure failure = run.failure();
         if (failure == null
@@ -37,8 +37,9 @@ final class FallbackCheck {
         String names = run.streamCalls()
                 .filter(call -> String.valueOf(call.handlerResult()).startsWith("5")
                         && faultedPaths.stream().noneMatch(path -> (path + "/").startsWith(call.path() + "/")))
-                .map(call -> SpanNames.maskIds(call.callName()))
-                .filter(name -> !excludedNames.contains(name))
+                .filter(call -> !excludedNames.contains(SpanNames.maskIds(call.callName())))
+                // The rest of a call's name may vary with the request.
+                .map(Call::getService)
                 .distinct()
                 .sorted()
                 .collect(Collectors.joining(", "));
