@@ -85,6 +85,19 @@ class PassEvidenceIT extends CampaignTestBase {
         }
     }
 
+    /** The first repeat fails at the start of the window of 2 s, and exits after its end. */
+    @Test
+    void aSlowCheckIsRepeatedAtTheEndOfTheWindow() throws Exception {
+        String check = "expect: {command: 'test -z \"$LDFI_FAULTS\" && exit 0; cd $LDFI_SCRATCH_DIRECTORY;"
+                + " mkdir $LDFI_RUN_ID.1 && exit 1; mkdir $LDFI_RUN_ID.2 || exit 0; sleep 2; exit 1'}";
+
+        Judgement judgement =
+                judgeFaults(formatFile("untraced_fallback --fixed", ONE_RUN + "stateless: true\n" + check), ERROR);
+
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+        assertThat(hasGap(judgement)).isTrue();
+    }
+
     @Test
     @ExpectedFailure
     void aCheckThatAwaitedTheEffectOfItsRequestLeavesNoGap() throws Exception {

@@ -322,8 +322,9 @@ def serve_aging_value(request: Request) -> int:
 
 def serve_expiring_session(request: Request) -> int:
     """The session that the reset command creates is valid for 6 s."""
+    is_valid = time.time() - (SCRATCH_DIRECTORY / "session").stat().st_mtime < 6
     call_store(request)
-    return 200 if time.time() - (SCRATCH_DIRECTORY / "session").stat().st_mtime < 6 else 401
+    return 200 if is_valid else 401
 
 
 def serve_queued_order(request: Request) -> int:

@@ -188,13 +188,15 @@ final class CheckRunner {
         ActiveClock clock = trial.bed().clock;
         long startNanos = clock.getNanos();
         long endNanos = startNanos + trial.bed().file.timing().lateWindow().toNanos();
-        for (long intervalNanos = Trial.POLL_INTERVAL.toNanos();
-                endNanos - clock.getNanos() > 0;
+        // A slow check may have read the state when it began, so the last one begins at the end of the window.
+        for (long intervalNanos = Trial.POLL_INTERVAL.toNanos(), checkStartNanos = startNanos;
+                endNanos - checkStartNanos > 0;
                 intervalNanos += intervalNanos / 2) {
             // The check also fails if a signal has stopped the services.
             trial.bed().pool.checkOpen();
             publishFailedCheck(trial, check, clock.getNanos() - startNanos);
-            trial.awaitTime(Duration.ofNanos(Math.min(intervalNanos, endNanos - clock.getNanos())));
+            trial.awaitTime(Duration.ofNanos(Math.max(0, Math.min(intervalNanos, endNanos - clock.getNanos()))));
+            checkStartNanos = clock.getNanos();
             if (runCheck(check) == null) {
                 if (!keepsPassing(check)) {
                     return failure;
