@@ -10,7 +10,8 @@ So that crash had to fire. This was inferred from the sets that the search ran, 
 **Fix.** A call is also stray if the baseline and another run of the same set send it to one other replica.
 
 **What stays open.** The rerun with this fix, at a load average of about 70 on 32 cores, still had two flaky pairs. In one, `crash:license.2` did not fire, as if a retry had skipped a replica; the
-baseline has no retry to compare it with. In the other, the request failed once under errors in two of its three attempts. Why those attempts failed is not known.
+baseline has no retry to compare it with. In the other, the request failed once under errors in two of its three attempts. The likely cause of those
+attempts was a [race in the example](fault-on-closed-upstream.md). Without it, the example passed at two faults, in 18 minutes on three busy cores. A retry that skips a replica is still taken for a reliable call.
 
 **Test.** `PassEvidenceIT.theCrashOfAReplicaThatOnlyAStrayFailoverCalledPasses`. `theCrashOfAReplicaThatARetryCalledOnlyOnceIsNotFlaky` is expected to fail.
 

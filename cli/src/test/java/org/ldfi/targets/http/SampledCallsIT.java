@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,31 @@ class SampledCallsIT extends HttpTargetTestBase {
         addServices(index -> index == 2 || index > 400);
 
         assertPass(services.createFactory("path: /", "repeats: 1\n"), SAMPLED_FAULT);
+    }
+
+    /** Each call comes in a seventh of the requests, and the two together only until both have failed in one. A delay can make that run void. */
+    @Test
+    @ExpectedFailure(isIntermittent = true)
+    void aPairInTwoSampledCallsPassesIfFewRunsMakeBoth() throws Exception {
+        AtomicInteger requestCount = new AtomicInteger();
+        AtomicBoolean hasFailedBoth = new AtomicBoolean();
+        services.addService("entry", "", call -> {
+            int position = requestCount.getAndIncrement() % 7;
+            boolean hasFailedAudit = position == 2 && services.forwardCall(call, "audit/log") != 200;
+            if (position == (hasFailedBoth.get() ? 5 : 2)
+                    && services.forwardCall(call, "rows/row") != 200
+                    && hasFailedAudit) {
+                hasFailedBoth.set(true);
+            }
+            return 200;
+        });
+        services.addService("rows", "", call -> 200);
+        services.addService("audit", "", call -> 200);
+        TargetFactory factory = services.createFactory("path: /", "repeats: 2\n");
+        runExperiment(factory, SAMPLED_FAULT);
+        runExperiment(factory, "error:rows.post.row@1");
+
+        assertPass(factory, SAMPLED_FAULT, "error:rows.post.row@1");
     }
 
     private static void assertPass(TargetFactory factory, String... faults) throws Exception {
