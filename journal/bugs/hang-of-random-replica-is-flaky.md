@@ -7,6 +7,6 @@ Found by an independent model tester.
 **Cause.** A watched run must fire its faults, and ten that did not ended the watch. Only about a third of the runs, or fewer, met the hung replica.
 
 **Fix.** Such a watch gets the 132 further runs that a fault in a sampled call has. They need no window. Runs that miss the replica no longer count toward
-the limit of an experiment either, which the test reached next.
+the limit of an experiment either, which the test reached next. A delayed request that has missed the replica is repeated up to 29 times, at two windows each.
 
-**Test.** `RetainedEvidenceIT.theHangOfAReplicaPassesAlthoughManyWatchedRunsChooseAnother`.
+**Test.** `RetainedEvidenceIT.theHangOfAReplicaPassesAlthoughManyWatchedRunsChooseAnother` and `theHangOfAReplicaPassesAlthoughADelayedRequestChoosesAnother`.

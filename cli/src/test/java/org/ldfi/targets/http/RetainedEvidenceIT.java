@@ -118,6 +118,14 @@ class RetainedEvidenceIT extends CampaignTestBase {
         }
     }
 
+    @Test
+    void theHangOfAReplicaPassesAlthoughADelayedRequestChoosesAnother() throws Exception {
+        String services = formatFront("replicated_fallback") + formatService("store", "leaf", 1)
+                + formatService("backup", "leaf", 2) + "stateless: true";
+
+        assertPass(judgeFaults(new FakeCampaignLog(), 1500, services, "crash:store.0", "hang:backup.1"));
+    }
+
     private Judgement judgeFallback(String option, String settings, String... faults)
             throws IOException, TargetException {
         String services = formatFront("health_fallback " + option)
@@ -168,6 +176,8 @@ class RetainedEvidenceIT extends CampaignTestBase {
         "file_cache, true",
         "file_cache --nonce, true",
         "file_cache --nonce --update, true",
+        "second_miss_cache, true",
+        "second_miss_cache --scratch, false",
         "file_cache --scratch, false"
     })
     void aCallThatNoRestartRepeatsIsACoverageGap(String role, boolean hasGap) throws Exception {

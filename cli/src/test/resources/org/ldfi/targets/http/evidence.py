@@ -82,15 +82,30 @@ def serve_poisoned_cache(request: Request) -> int:
     return 500 if state.get("is_poisoned") else 200
 
 
+def call_backup(period: int, request: Request) -> None:
+    """Chooses the replica in a sequence that chance can give: the second in 2 of each `period` calls."""
+    with (PERSISTENT_DIRECTORY / "fallbacks").open("a") as log:
+        replica_index = int(log.tell() % period < 2)
+        log.write("\n")
+    url = os.environ["BACKUP_URLS"].split(",")[replica_index]
+    with suppress(OSError):
+        call(url + "/item", request.context, timeout_seconds=1 if replica_index else 20)
+
+
 def serve_random_fallback(request: Request) -> int:
-    """Chooses the backup in a sequence that chance can give: the second in 2 of each 32 failed calls."""
     if not call_store(request):
-        with (PERSISTENT_DIRECTORY / "fallbacks").open("a") as log:
-            replica_index = int(log.tell() % 32 < 2)
-            log.write("\n")
-        url = os.environ["BACKUP_URLS"].split(",")[replica_index]
-        with suppress(OSError):
-            call(url + "/item", request.context, timeout_seconds=1 if replica_index else 20)
+        call_backup(period=32, request=request)
+    return 200
+
+
+def serve_second_miss_cache(request: Request) -> int:
+    """Calls the store until a file holds two misses. From then on its other call has a nonce, and so a new name."""
+    with ((SCRATCH_DIRECTORY if "--scratch" in sys.argv else PERSISTENT_DIRECTORY) / "misses").open("a") as log:
+        is_cached = log.tell() >= 2
+        log.write("\n")
+    if not is_cached:
+        call_store(request)
+    call(f"{os.environ['BACKUP_URL']}/audit?nonce=n{time.monotonic_ns() * is_cached}", request.context)
     return 200
 
 
@@ -159,6 +174,15 @@ def serve_health_fallback(request: Request) -> int:
     return 200 if "--fixed" in sys.argv else 500
 
 
+def serve_replicated_fallback(request: Request) -> int:
+    """As `health_fallback`, with the second backup in 2 of each 5 fallbacks."""
+    if is_store_down():
+        call_backup(period=5, request=request)
+    else:
+        call_store(request)
+    return 200
+
+
 def is_store_down() -> bool:
     host, port = os.environ["STORE_0_ADDRESS"].split(":")
     with suppress(OSError), socket.create_connection((host, int(port))):
@@ -172,6 +196,6 @@ def check_health() -> None:
         time.sleep(0.1)
 
 
-if "health_fallback" in sys.argv:
+if {"health_fallback", "replicated_fallback"} & set(sys.argv):
     threading.Thread(target=check_health, daemon=True).start()
 server.serve_forever()

@@ -52,8 +52,8 @@ sealed interface Discovery {
     /** Further windows have examined the {@link Suspicion} with {@code id}. */
     record ResolvedSuspicion(UUID id) implements Discovery {}
 
-    /** The calls of the first run of {@code processId} that no later run has made so far; see {@link FirstStartCalls}. */
-    record UnmatchedCalls(UUID processId, ExperimentKey experiment, List<FirstStartCalls.CallDigest> calls)
+    /** The calls of a first run that later runs lack; see {@link FirstStartCalls}. */
+    record UnmatchedCalls(UUID id, ExperimentKey experiment, List<FirstStartCalls.CallDigest> calls)
             implements Discovery {}
 
     /** The failures of {@code experiment} so far had another cause than its faults. */

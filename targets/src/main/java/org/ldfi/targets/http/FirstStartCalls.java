@@ -2,7 +2,6 @@ package org.ldfi.targets.http;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,16 +18,13 @@ final class FirstStartCalls {
     private final CallNames names;
     private final DiscoveryChannel discoveries;
 
-    /** Identifies the first runs of this process. */
-    private final UUID processId = UUID.randomUUID();
+    /** For each request, the calls that all its runs in this process have made. */
+    private final Map<Experiment, List<CallDigest>> commonCallsByRequest = new HashMap<>();
 
-    /** For each request, the unmatched calls by the process that made the first run. That process may have stopped. */
+    /** For each request, the calls that no run has made since one lacked them, by their id in the campaign's log. */
     private final Map<Experiment, Map<UUID, List<CallDigest>>> unmatchedCallsByRequest = new HashMap<>();
 
     private final Map<Experiment, List<Discovery.UnmatchedCalls>> adoptedCallsByRequest = new HashMap<>();
-
-    /** The requests whose unmatched calls are in the campaign's log. */
-    private final Set<Experiment> loggedRequests = new HashSet<>();
 
     record CallDigest(String service, String callName, int requestHash) {
         /** Returns the service and the HTTP method or command, which no naming rule changes. */
@@ -49,38 +45,42 @@ final class FirstStartCalls {
                         call.getService(), call.callName(), call.request().hashCode()))
                 .distinct()
                 .toList();
-        Map<List<String>, Integer> counts = countRequests(calls);
         for (Discovery.UnmatchedCalls logged : adoptedCallsByRequest.getOrDefault(faultFree, List.of())) {
             // A call that any process has matched stays matched.
             getUnmatchedCalls(faultFree)
                     .merge(
-                            logged.processId(),
+                            logged.id(),
                             logged.calls(),
                             (oldCalls, newCalls) ->
                                     oldCalls.stream().filter(newCalls::contains).toList());
         }
         adoptedCallsByRequest.remove(faultFree);
-        getUnmatchedCalls(faultFree).replaceAll((id, firstCalls) -> {
-            Map<List<String>, Integer> firstCounts = countRequests(firstCalls);
-            List<CallDigest> unmatchedCalls = firstCalls.stream()
-                    .filter(call -> counts.getOrDefault(call.readOperation(), 0)
-                            < firstCounts.getOrDefault(call.readOperation(), 0))
-                    .toList();
-            if (!unmatchedCalls.isEmpty() || loggedRequests.contains(faultFree)) {
-                loggedRequests.add(faultFree);
-                discoveries.publishDiscovery(
-                        new Discovery.UnmatchedCalls(id, Discovery.ExperimentKey.of(faultFree), unmatchedCalls));
-            }
-            return unmatchedCalls;
-        });
         boolean isUndisturbed = run.failure() == null && run.countOwnFailures() == 0 && !run.hasDelaySymptom();
-        getUnmatchedCalls(faultFree).putIfAbsent(processId, isUndisturbed ? calls : List.of());
+        List<CallDigest> commonCalls = commonCallsByRequest.computeIfAbsent(
+                faultFree, key -> new ArrayList<>(isUndisturbed ? calls : List.of()));
+        List<CallDigest> missingCalls = listMissingCalls(commonCalls, calls);
+        if (commonCalls.removeAll(missingCalls)) {
+            getUnmatchedCalls(faultFree).put(UUID.randomUUID(), missingCalls);
+        }
+        getUnmatchedCalls(faultFree).replaceAll((id, firstCalls) -> listMissingCalls(firstCalls, calls));
+        getUnmatchedCalls(faultFree)
+                .forEach((id, unmatchedCalls) -> discoveries.publishDiscovery(
+                        new Discovery.UnmatchedCalls(id, Discovery.ExperimentKey.of(faultFree), unmatchedCalls)));
+    }
+
+    /** Returns those of {@code firstCalls} whose service and method have fewer requests among {@code laterCalls}. */
+    private List<CallDigest> listMissingCalls(List<CallDigest> firstCalls, List<CallDigest> laterCalls) {
+        Map<List<String>, Integer> firstCounts = countRequests(firstCalls);
+        Map<List<String>, Integer> laterCounts = countRequests(laterCalls);
+        return firstCalls.stream()
+                .filter(call -> laterCounts.getOrDefault(call.readOperation(), 0)
+                        < firstCounts.getOrDefault(call.readOperation(), 0))
+                .toList();
     }
 
     /** The {@code logged} calls count only once the next run of their request has been compared with them. */
     synchronized void adoptCalls(Discovery.UnmatchedCalls logged) {
         Experiment faultFree = logged.experiment().toExperiment();
-        loggedRequests.add(faultFree);
         adoptedCallsByRequest
                 .computeIfAbsent(faultFree, key -> new ArrayList<>())
                 .add(logged);

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.Observation.Failure;
@@ -209,6 +210,7 @@ final class LateWorkWatch {
         int requiredPassCount = 1;
         boolean hasFailed = false;
         boolean hasNewPoint = false;
+        int spareDelayedCount = RepeatPolicy.DETECTION_PASS_COUNT;
         int spareDeviationCount = mayMissFaultAtRandom(watch) ? RepeatPolicy.MAX_UNSAMPLED_RUN_COUNT : 0;
         for (int voidCount = 0; voidCount < MAX_VOID_COUNT; ) {
             // A concurrent watch without faults may change these before this watch has its result.
@@ -230,6 +232,8 @@ final class LateWorkWatch {
                 if (watch.mode() == RunMode.DELAYED && delayedRuns.addRun(watch, passed.run()) && !hasNewPoint) {
                     // One repeat shows whether the point recurs.
                     hasNewPoint = true;
+                } else if (hasMissedHang(watch) && spareDelayedCount > 0) {
+                    spareDelayedCount--;
                 } else if (--requiredPassCount == 0) {
                     return null;
                 }
@@ -278,6 +282,19 @@ final class LateWorkWatch {
         return new Decision(
                 new Sample(watch.phase(), watch.passes().get(0), null),
                 "its waits for late work kept being void, or its faults did not fire in them");
+    }
+
+    /** Returns whether the delayed requests of {@code watch} have so far missed a hung replica that they call without its hang. */
+    private boolean hasMissedHang(Watch watch) {
+        return watch.mode() == RunMode.DELAYED
+                && watch.getFaults().faults().stream()
+                        .anyMatch(fault -> fault.kind() == FaultKind.HANG
+                                && bed.file
+                                                .getService(fault.getRealService())
+                                                .instances()
+                                                .size()
+                                        > 1
+                                && delayedRuns.hasMissedFault(watch.trial().experiment(), fault));
     }
 
     /** Returns whether a fault of {@code watch} is in a sampled call, or in a replica that callers choose at random. */
