@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -19,9 +21,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
@@ -251,6 +256,54 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         assertThat(judgeEvidence(evidence, "error:a.post.x@1")).isEqualTo(Outcome.MISSING_EVIDENCE);
         assertThat(evidence.notes().remarks())
                 .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX + "the call a.post.x came after"));
+    }
+
+    @Test
+    void aRequestThatTheCampaignLeavesOutGetsNoBaseline() throws Exception {
+        services.addService("entry", "", call -> call.uri().getPath().equals("/phone") ? 200 : 404);
+        TargetFactory factory = services.createFactory(
+                "path: '/${request.device}'", "late_window_ms: 100\nrequests: [{device: phone}, {device: legacy}]");
+        Request request = new Request(Map.of("device", "phone"));
+        factory.setSampledRequests(List.of(request));
+
+        assertThat(factory.openTarget()
+                        .run(new Experiment(1, request, FaultSet.EMPTY))
+                        .passed())
+                .isTrue();
+    }
+
+    @Test
+    void anUntracedCallDuringACheckWithoutAProxyIsMissingEvidence() throws Exception {
+        assertThat(runWithUntracedCallDuringCheck("A_UPSTREAM_URL").reason()).endsWith("a.post.audit");
+    }
+
+    @Test
+    @ExpectedFailure
+    void anUntracedCallDuringACheckThroughAProxyIsMissingEvidence() throws Exception {
+        assertThat(runWithUntracedCallDuringCheck("A_URL").reason()).endsWith("a.post.audit");
+    }
+
+    /** The first check of a run with faults lasts until the call has ended. */
+    private Evidence runWithUntracedCallDuringCheck(String urlVariable) throws Exception {
+        Path pendingFile = directory.resolve("pending");
+        services.addService("entry", "", call -> {
+            if (services.forwardCall(call, "a/x") != 200) {
+                Files.createFile(pendingFile);
+                services.executor.execute(new FutureTask<>(() -> {
+                    await().atMost(LONG_TIMEOUT).until(() -> Files.size(pendingFile) > 0);
+                    services.forwardCall(Call.UNTRACED, "a/audit");
+                    return Files.deleteIfExists(pendingFile);
+                }));
+            }
+            return 200;
+        });
+        services.addService("a", "", call -> 200);
+        String check = "curl -s $" + urlVariable
+                + "/state; test ! -e pending || echo >> pending; while test -e pending; do sleep 0.05; done";
+        return runExperiment(
+                services.createFactory(
+                        "path: /", "late_window_ms: 200\nrepeats: 1\nexpect: {command: '" + check + "'}"),
+                "error:a.post.x@1");
     }
 
     private void scheduleCall(Call parent, String target) {

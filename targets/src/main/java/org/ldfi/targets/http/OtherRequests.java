@@ -89,7 +89,7 @@ final class OtherRequests {
                 .sorted(Comparator.comparing(Request::toString))
                 .toList();
         requests = Stream.concat(
-                        bed.file.requests().contains(experiment.request())
+                        sampledRequests.isEmpty() && bed.file.requests().contains(experiment.request())
                                 ? bed.file.requests().stream()
                                 : Stream.empty(),
                         requests.stream())
