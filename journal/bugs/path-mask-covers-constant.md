@@ -1,4 +1,4 @@
-# A mask of a path segment covers constant paths too
+# A mask of a path segment covers constant paths too (open)
 
 Found by a model developer, while fixing [padded query values](padded-query-value.md).
 
