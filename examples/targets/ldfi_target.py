@@ -8,6 +8,7 @@ import os
 import sys
 import sysconfig
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -28,6 +29,9 @@ def record_open(event: str, arguments: tuple[Any, ...]) -> None:
         name = unquote(urlsplit(name).path) if name.startswith("file:") else name
         if name not in ("", ":memory:"):
             record_open("open", (name, None, os.O_RDWR | os.O_CREAT))
+            with suppress(OSError):
+                if Path(name + "-wal").stat().st_size > 0:
+                    record_open("open", (name + "-wal", None, os.O_RDWR | os.O_CREAT))
     if event not in ("open", "os.mkdir") or isinstance(arguments[0], int):
         return
     path = str(Path(os.fsdecode(arguments[0])).absolute())

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
@@ -171,7 +172,9 @@ public final class BuildWatch {
     /** Unlike the modification time, a copy cannot preserve the time of the last status change. */
     private static long readChangeTimeMs(Path path) {
         try {
-            return ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
+            return Math.max(
+                    ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis(),
+                    ((FileTime) Files.getAttribute(path, "unix:ctime", LinkOption.NOFOLLOW_LINKS)).toMillis());
         } catch (IOException e) {
             return Long.MAX_VALUE;
         }

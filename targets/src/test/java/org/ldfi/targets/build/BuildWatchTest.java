@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -199,6 +200,16 @@ class BuildWatchTest {
     }
 
     @Test
+    void aNewLinkToAnOldFileIsAnAddedInput() throws IOException {
+        Path link = Files.createSymbolicLink(directory.resolve("override"), Path.of("/bin/sh"));
+        BuildWatch watch = createWatch("run");
+        watch.recordReadFiles(List.of(link.toString()));
+        long stopTimeMs = ((FileTime) Files.getAttribute(link, "unix:ctime")).toMillis();
+
+        assertThat(watch.classifyUnpinnedFiles(Set.of(), stopTimeMs)).containsExactly(link.toString());
+    }
+
+    @Test
     void anAbsentLogIsNotPinned() {
         BuildWatch watch = createWatch("run");
 
@@ -227,6 +238,7 @@ class BuildWatchTest {
     @ValueSource(strings = {"%s", "file:%s?mode=ro"})
     void thePythonLibraryReportsADatabaseFile(String databaseName) throws Exception {
         Path file = Files.createFile(directory.resolve("settings.db"));
+        Path writeAheadLog = writeOldFile("settings.db-wal");
         ProcessBuilder builder = new ProcessBuilder("python3", "-B", "-c", """
                 import sqlite3, sys, ldfi_target
                 for name in (":memory:", "", sys.argv[1]):
@@ -236,7 +248,7 @@ class BuildWatchTest {
         builder.environment().put("PYTHONPATH", "examples/targets");
 
         assertThat(builder.redirectErrorStream(true).start().inputReader().lines())
-                .containsExactly("{\"read_files\": [\"" + file + "\"]}");
+                .containsExactly("{\"read_files\": [\"" + file + "\", \"" + writeAheadLog + "\"]}");
     }
 
     private BuildWatch createWatch(String command) {
