@@ -1,4 +1,4 @@
-# Two broken fallbacks shared a finding id (open for target commands)
+# Two broken fallbacks shared a finding id (open)
 
 Found by an independent model tester.
 
@@ -6,15 +6,13 @@ Found by an independent model tester.
 
 **Cause.** Without structure, `FailureTracer` prefers the call that a fault has hit, and the fallback is no part of the cause.
 
-**Fix.** On real services, `FallbackCheck` adds the services of the calls that no run without faults makes, and that answered 5xx without a fault, to the reason. The problem id still covers all calls of the service.
-The first version named the calls, and a tester showed that `/prices/france` and `/prices/japan` gave two ids. A replay now disregards the addition, which may be intermittent.
-Blaming each failed call that follows the faulted one was rejected: a refused attempt has no time, and an optional call that always fails would enter every id.
+**Tried, and undone.** On real services, the reason named the calls that no run without faults makes, and that answered 5xx without a fault. That separated the two, but a tester showed three regressions:
 
-**Open.** The evidence of a target command is judged without a run to compare it with, so its fallback cannot be told from such an optional call. No fix was written.
-A fallback that answers 4xx is not named either, since that may be a cache miss. A failed error report looks like a fallback, and changes the id (`failedErrorReportKeepsTheId`).
-That fails a build, whereas the old bug passed one, so the fix stays.
+- `/prices/france` and `/prices/japan` gave two ids. Naming only the service repaired that.
+- An error report whose answer the caller ignores changed the id when it failed. No trace tells it from a fallback.
+- A correct fallback that used the crashed database was blamed.
 
-**Tests.** `FailedResponsesIT.brokenFallbacksHaveOneFindingForEachService` and its control `callThatAlsoFailsWithoutFaultsIsNoFallback`. The expected failure is
-`AcceptanceScopeTest.acceptedBrokenFallbackOfACommandDoesNotCoverAnother`.
+It also missed fallbacks that time out or close the connection. No fix was written for target commands, whose evidence is judged without a run to compare it with.
+Blaming each failed call after the faulted one would put an optional call that always fails into every id.
 
-**Cost.** Such findings get new ids, with the old one as a former id.
+**Tests.** The expected failures are `FailedResponsesIT.twoBrokenFallbacksOfOneCallAreTwoFindings` and `AcceptanceScopeTest.acceptedBrokenFallbackOfACommandDoesNotCoverAnother`.

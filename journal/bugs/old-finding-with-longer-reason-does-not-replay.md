@@ -4,8 +4,8 @@ Found by an independent model tester.
 
 **How it showed.** `crash:license.0` on examples/http still gave status 500, and `replay` said NOT REPRODUCED.
 
-**Cause.** Today's reason adds "; only one replica of license was tried". `ReplayCommand` allowed only two other additions.
+**Cause.** Today's reason adds "; only one replica of license was tried". `ReplayCommand` allowed only the addition of a failed check.
 
-**Fix.** Any addition after "; " is allowed, in place of those two.
+**Fix.** Any addition after "; " is allowed.
 
 **Test.** `ReplayReasonTest`.

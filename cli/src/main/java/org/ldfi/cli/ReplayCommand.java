@@ -108,8 +108,7 @@ final class ReplayCommand extends Subcommand {
 
     /** A check of real services may print a count that depends on earlier runs. Releases before 0.4.0 stored its credentials. */
     static boolean containsFailure(String replayReason, String findingReason) {
-        String storedReason =
-                maskNumbers(Secrets.maskCredentials(findingReason.split(Results.FALLBACK_SEPARATOR, 2)[0]));
+        String storedReason = maskNumbers(Secrets.maskCredentials(findingReason));
         String reason = maskNumbers(replayReason);
         // A failure has come back even if a further failure or detail joins it.
         String firstReason = reason.split(Results.LATER_CHECK_SEPARATOR, 2)[0];

@@ -2,24 +2,13 @@ package org.ldfi.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.model.Results;
 
 class ReplayReasonTest {
-    @Test
-    void failedResponseIsReproducedWithoutItsFailedFallback() {
-        String reason = "the response has status 502";
-
-        assertThat(ReplayCommand.containsFailure(reason, reason + Results.FALLBACK_SEPARATOR + "tracker"))
-                .isTrue();
-    }
-
     @ParameterizedTest
     @CsvSource({
         "the response has status 502; only one replica of license was tried, true",
-        "the response has status 502; a call that only faults cause failed in stock, true",
         "shop.0 exited; the check then failed: charged twice (the response has status 502), true",
         "the response has status 500; only one replica of license was tried, false",
         "a later request without faults fails: the response has status 502, false"

@@ -17,9 +17,6 @@ public final class Results {
     /** In the reason of a run on real services, precedes the violation that the check reported after another failure. */
     public static final String LATER_CHECK_SEPARATOR = "; the check then failed: ";
 
-    /** In the reason of a failed response of real services, precedes the services whose fallback calls failed without a fault. */
-    public static final String FALLBACK_SEPARATOR = "; a call that only faults cause failed in ";
-
     /** Starts the root's result if the entry of a mesh has an unexpected result, and no counter exceeds its maximum. */
     public static final String ENTRY_PREFIX = "entry ";
 

@@ -80,23 +80,9 @@ class FailedResponsesIT {
     }
 
     @Test
-    void brokenFallbacksHaveOneFindingForEachService() {
-        assertThat(findId("fallback-pricing"))
-                .isEqualTo(findId("fallback-pricing-japan"))
-                .isNotEqualTo(findId("fallback-stock"));
-    }
-
-    @Test
     @ExpectedFailure
-    void failedErrorReportKeepsTheId() {
-        assertThat(findId("failed-report")).isEqualTo(findId("none"));
-    }
-
-    @Test
-    void callThatAlsoFailsWithoutFaultsIsNoFallback() {
-        assertThat(runCampaign("broken-option").readResult().findings())
-                .map(finding -> finding.cause().mechanism())
-                .containsExactly("no attempt succeeded");
+    void twoBrokenFallbacksOfOneCallAreTwoFindings() {
+        assertThat(findId("fallback-pricing")).isNotEqualTo(findId("fallback-stock"));
     }
 
     @Test
@@ -143,13 +129,9 @@ class FailedResponsesIT {
                 services:
                   shop: {start: 'exec python3 -S %s %s'}
                   bank: {start: 'exec python3 -S %1$s %2$s'}
-                  %4$s
                 expect: {command: 'echo violated; ! grep -s . "$LDFI_SCRATCH_DIRECTORY/violation"'}
                 """.formatted(
-                PROGRAM,
-                effect,
-                effect.matches("none|late-miss|broken-option|failed-report|(count|exit|miss|fallback)-.*") ? 0 : 4000,
-                effect.equals("fallback-stock") ? "depot: {start: 'exec python3 -S " + PROGRAM + " none'}" : ""));
+                        PROGRAM, effect, effect.matches("none|late-miss|(count|exit|miss|fallback)-.*") ? 0 : 4000));
         Stream<Object> arguments = Stream.of("--services", file, "--max-faults=1", "--fault-kinds=error");
         return new Campaigns(root)
                 .run(effect, Stream.concat(arguments, Stream.of(options)).toArray());

@@ -15,10 +15,10 @@ LATE_WORK_DELAY_S = 1
 
 
 class Handler(BaseHTTPRequestHandler):
-    def call_bank(self, path: str = "/charge", service: str = "bank") -> bool:
+    def call_bank(self, path: str = "/charge") -> bool:
         headers = {key: self.headers[key] for key in ("traceparent", "tracestate") if key in self.headers}
         try:
-            with urlopen(Request(os.environ[service.upper() + "_URL"] + path, headers=headers), timeout=20):
+            with urlopen(Request(os.environ["BANK_URL"] + path, headers=headers), timeout=20):
                 return True
         except (OSError, HTTPException):
             HAS_FAILED.set()
@@ -34,22 +34,18 @@ class Handler(BaseHTTPRequestHandler):
                 VIOLATION_FILE.write_text(f"charged {EFFECT[-1]} times with token=plaintext")
             elif EFFECT == "late-retry" and path == "/charge":
                 threading.Timer(LATE_WORK_DELAY_S, self.call_bank, ["/retry"]).start()
-            elif EFFECT == "failed-report" and path == "/charge":
-                self.call_bank("/stock")
             elif EFFECT.startswith("fallback-") and path == "/charge":
-                return self.call_bank("/" + EFFECT.removeprefix("fallback-"), "depot" if "stock" in EFFECT else "bank")
+                return self.call_bank("/" + EFFECT.removeprefix("fallback-"))
             return False
 
     def do_GET(self) -> None:
         if self.path == "/retry":
             VIOLATION_FILE.write_text("violated")
-        if self.path in ("/cache", "/pricing", "/pricing-japan", "/stock"):
+        if self.path in ("/cache", "/pricing", "/stock"):
             self.send_error(404 if self.path == "/cache" else 500)
             return
         if self.path == "/order" and EFFECT.startswith("miss-"):
             self.call_bank("/cache")
-        if self.path == "/order" and EFFECT == "broken-option":
-            self.call_bank("/stock")
         is_refused = HAS_FAILED.is_set() and EFFECT in ("outage", "breaker")
         path = "/refund" if EFFECT.endswith("-refund") else "/charge"
         if self.path == "/order" and EFFECT == "late-miss" and not self.call_bank("/login"):

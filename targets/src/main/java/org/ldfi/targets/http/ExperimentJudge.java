@@ -463,10 +463,8 @@ final class ExperimentJudge {
             Observation run,
             List<CallSite> refusedCalls,
             RunNotes notes) {
-        Observation refined =
-                FailoverCheck.refineFailure(bed.file, baseline, knowledge.routing, experiment, run, refusedCalls);
         return EvidenceBuilder.buildEvidence(
-                FallbackCheck.refineFailure(baseline, refined, refusedCalls),
+                FailoverCheck.refineFailure(bed.file, baseline, knowledge.routing, experiment, run, refusedCalls),
                 refusedCalls,
                 notes,
                 baseline.createTableMapper(run, experiment.request()),

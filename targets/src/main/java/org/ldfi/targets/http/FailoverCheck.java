@@ -19,7 +19,7 @@ import org.ldfi.targets.http.Observation.Failure;
 /** Separates two causes of a failed call: its replicas were exhausted, or the caller tried only one of them. */
 final class FailoverCheck {
     /** The root's result. Any other than {@code fail} makes the reason a part of the cause. */
-    static final String NO_FAILOVER = "no failover";
+    private static final String NO_FAILOVER = "no failover";
 
     private FailoverCheck() {}
 
