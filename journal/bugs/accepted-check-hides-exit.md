@@ -7,7 +7,8 @@ Found by an independent model tester.
 **Cause.** A failed check decided its set, and `FailedResponseWatch` gave it no window.
 
 **Fix.** Such a set runs again on a new system, with a window and later requests. An exit, a call without trace context or a failed later response is joined with the
-check's reason, just as if it had come first, so both orders give one id. The later requests skip their checks: a check of global state would report the same violation again.
+check's reason, just as if it had come first, so both orders give one id. The results of the later requests' checks are ignored: a check of global state would report the same violation again.
+The first version did not run those checks, and a tester showed that one which ends a session then gave a false outage (`aCheckThatEndsASessionAlsoFollowsTheRequestsAfterAViolation`).
 `ProblemKey` ranked such a pair by its exit alone; it is now a broken invariant.
 
 **Tests.** `CombinedFailuresIT.anAcceptedViolationDoesNotCoverALaterFailure`, and `aViolationThatTheChecksOfLaterRequestsSeeIsOneFailure` as its control. The late effects of that

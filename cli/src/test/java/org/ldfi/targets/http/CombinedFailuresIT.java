@@ -76,6 +76,18 @@ class CombinedFailuresIT extends CampaignTestBase {
     }
 
     @Test
+    void aCheckThatEndsASessionAlsoFollowsTheRequestsAfterAViolation() throws IOException {
+        Path requests = Files.writeString(
+                directory.resolve("requests.jsonl"), "{\"device\": \"tv\"}\n{\"device\": \"phone\"}\n");
+
+        runEffects("out", "violation session", "--requests=" + requests).assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(readResult("out").findings())
+                .extracting(FindingRecord::reason)
+                .containsExactly(VIOLATION);
+    }
+
+    @Test
     void aViolationThatTheChecksOfLaterRequestsSeeIsOneFailure() throws IOException {
         runEffects("out", "wrong-total").assertExitCode(ExitCode.FINDINGS);
 

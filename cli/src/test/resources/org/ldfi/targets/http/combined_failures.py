@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.request import Request, urlopen
 
 HAS_OUTAGE = threading.Event()
+HAS_SESSION = threading.Event()
 HAS_WRONG_TOTAL = threading.Event()
 SPARE_CONNECTIONS = threading.Semaphore(1)
 LATE_WORK_DELAY_S = 0.5
@@ -50,7 +51,12 @@ class Handler(BaseHTTPRequestHandler):
         body = violation_file.read_bytes() if violation_file.exists() else b"ok"
         if path == "/violation" and HAS_WRONG_TOTAL.is_set():
             body = b"the total is wrong"
+        if path == "/violation":
+            HAS_SESSION.clear()
         if path == "/page":
+            if HAS_SESSION.is_set() and "session" in sys.argv:
+                status = 409
+            HAS_SESSION.set()
             try:
                 call_store("/charge", {"traceparent": self.headers["traceparent"]})
             except (OSError, HTTPException):

@@ -207,7 +207,7 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         if (failure != null) {
             return run.withFailure(failure);
         }
-        Observation laterRun = findFailingRequest(driver, lease, RunMode.UNCHECKED);
+        Observation laterRun = findFailingRequest(driver, lease, RunMode.CHECK_IGNORED);
         return laterRun == null ? null : run.withLaterFailure(laterRun);
     }
 

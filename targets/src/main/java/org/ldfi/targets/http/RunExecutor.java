@@ -93,8 +93,8 @@ final class RunExecutor {
         /** A request without faults that directly follows faults. It may have any status that is accepted under faults. */
         RECOVERING,
 
-        /** As {@link #JUDGED}, but without the check, which may still see the violation of an earlier run. */
-        UNCHECKED,
+        /** As {@link #JUDGED}, but its check may still see the violation of an earlier run, and runs only because it may clean up. */
+        CHECK_IGNORED,
 
         /** Its failure decides nothing, so a failed check is not repeated. */
         PROBING,
@@ -196,8 +196,8 @@ final class RunExecutor {
                     run.getId(),
                     transcript.getLastResponse(),
                     isFirstRequest);
-            if (mode != RunMode.UNCHECKED && needsCheck(failure, transcript, faults)) {
-                checkFailure = crashRecovery.runCheck(checks, runCheck);
+            if (needsCheck(failure, transcript, faults)) {
+                checkFailure = runFirstCheck(runCheck, mode);
             }
             Failure exit = checkFailure == null ? null : findUntracedFailure(lease, null, List.of());
             if (exit != null) {
@@ -227,6 +227,15 @@ final class RunExecutor {
         }
         copy.setLatestCheck(runCheck, Objects.equals(failure, transcript.failure()));
         return createObservation(transcript, faults, failure);
+    }
+
+    private @Nullable Failure runFirstCheck(Check runCheck, RunMode mode)
+            throws DisturbedRunException, IOException, InterruptedException {
+        if (mode != RunMode.CHECK_IGNORED) {
+            return crashRecovery.runCheck(checks, runCheck);
+        }
+        checks.runCheck(runCheck);
+        return null;
     }
 
     /** Accepting a failed response or a lost trace context must not also accept the state that it leaves. */
