@@ -10,8 +10,7 @@ Found by an independent model tester.
 
 **Rejected.** Masking every such prefix would give `cart:17` and `price:17` one id if an attribute selects between them. An extra id fails a build, but a shared one hides a defect.
 
-**What failed.** With an attribute `session`, the first fix put the random letters of `session:<id>` into the id, as another independent model tester found. The mask now applies only if
-another run without faults has the same result. So a key that only faults cause keeps its prefix.
+**What failed.** The first fix put [generated ids](key-suffix-enters-id.md) into the finding id.
 
 **Test.** `TableNamesTest`, `CommandCampaignIT.commandsOnDifferentTablesGiveDifferentFindings`.
 

@@ -5,5 +5,5 @@
   or with `SUBSTRING(lower(name) FROM n)`.
 - **Cause:** `TableNames` took the first word after a `FROM`, and its pattern for functions allowed no nested parentheses.
 - **Fix:** It tracks parentheses, skips modifiers, and names the outer statement's table after that of an earlier subquery.
-- **What failed:** Naming only the outer table gave all `SELECT EXISTS (...) FROM dual` one id, as another independent model tester found.
+- **What failed:** Naming [only the outer table](dual-taken-for-table.md).
 - **Test:** `TableNamesTest.tableHoldsNoValue`.

@@ -14,6 +14,10 @@ final class Observations {
                 .map(name -> new Call(
                         name + "@1", name, "store.0", "front.0", "200", "200", 0, 0, 0, "/ ", "", 0, List.of()))
                 .toList();
+        return createRun(passes, firedFaults, calls);
+    }
+
+    static Observation createRun(boolean passes, FaultSet firedFaults, List<Call> calls) {
         return new Observation(
                 new Call("", "request", "front.0", null, "200", "200", 0, 0, 0, "", "", 0, calls),
                 List.of(),

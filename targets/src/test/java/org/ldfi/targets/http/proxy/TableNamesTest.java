@@ -77,6 +77,13 @@ class TableNamesTest {
     }
 
     @Test
+    @ExpectedFailure
+    void keysWithOnlyAUserNameAndAnIdHaveOneTable() {
+        assertThat(readTable("get", "get alice:17", new Request(Map.of("user", "alice"))))
+                .isEqualTo(readTable("get", "get bob:17", new Request(Map.of("user", "bob"))));
+    }
+
+    @Test
     void mongoCommandHasItsCollection() {
         String header = "\0".repeat(12) + "\335\7" + "\0".repeat(11);
 
