@@ -272,6 +272,21 @@ class HttpRepeatsIT extends HttpTargetTestBase {
                 .isTrue();
     }
 
+    /** As after the rerun of an earlier finding whose request is obsolete. */
+    @Test
+    void anInvalidRequestDoesNotPreventTheAnswerForAnother() throws Exception {
+        services.addService("entry", "", call -> call.uri().getPath().equals("/phone") ? 200 : 404);
+        TargetFactory factory = services.createFactory(
+                "path: '/${request.device}'", "late_window_ms: 100\nrequests: [{device: phone}]");
+        Experiment obsolete = new Experiment(1, new Request(Map.of("device", "legacy")), FaultSet.EMPTY);
+        assertThatThrownBy(() -> factory.openTarget().run(obsolete)).hasMessageContaining("status 404");
+
+        assertThat(factory.openTarget()
+                        .run(new Experiment(1, factory.getRequests().get(0), FaultSet.EMPTY))
+                        .passed())
+                .isTrue();
+    }
+
     @Test
     void anUntracedCallDuringACheckWithoutAProxyIsMissingEvidence() throws Exception {
         assertThat(runWithUntracedCallDuringCheck("A_UPSTREAM_URL").reason()).endsWith("a.post.audit");

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.InvalidRequestException;
 import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
@@ -79,7 +80,12 @@ final class OtherRequests {
     /** Records the baselines of the requests that follow {@code trial}, which show their usual calls. The caller must hold no lease. */
     void recordBaselines(Trial trial) throws TargetException, IOException, InterruptedException {
         for (Request request : listRequests(trial)) {
-            BaselineRecorder.getBaseline(bed, new Experiment(trial.experiment().seed(), request, FaultSet.EMPTY));
+            try {
+                BaselineRecorder.getBaseline(
+                        bed, new Experiment(trial.experiment().seed(), request, FaultSet.EMPTY));
+            } catch (InvalidRequestException e) {
+                // The experiments of that request report it.
+            }
         }
     }
 
