@@ -17,4 +17,4 @@ fixture now start from the first check, so load cannot reorder them. One window 
 **Cost.** One more restart and window for each set with a failed check, or `repeats` of them if a further failure shows.
 
 **Limit.** The window follows one run whose faults have ended. A further defect that needs several such runs, or that only a later request's check sees, stays behind the first finding.
-Several runs before the window would open correct circuit breakers. `anOutageThatNeedsTwoRunsWithAFailedCheckIsReported` is the expected failure.
+Several runs before the window would open correct circuit breakers. `anOutageThatNeedsTwoRunsWithAFailedCheckIsReported` and `anotherFailedCheckOfALaterRequestIsReported` are the expected failures.

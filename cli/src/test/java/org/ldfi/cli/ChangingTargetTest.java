@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Outcome;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -121,6 +122,33 @@ class ChangingTargetTest {
                 """.formatted(dataDirectory));
 
         assertResumesUntilChange("PYTHONPATH=examples/targets python3 -B " + script, dataDirectory.resolve("override"));
+    }
+
+    @Test
+    @ExpectedFailure
+    void aCampaignDoesNotResumeOverAnInputThatWasAddedWhileItRan() throws IOException {
+        Path script = Files.writeString(
+                Files.createDirectory(directory.resolve("target")).resolve("main.py"),
+                """
+                import subprocess
+                from pathlib import Path
+                from ldfi_plain import serve_handlers
+
+                override = Path("%s")
+                if override.exists():
+                    override.read_text()
+
+                def run_client(client):
+                    if client.call_instance("pay", "bank.0", 50) != "ok":
+                        subprocess.run(["touch", override])  # Stands for a deployment.
+                    return "pass"
+
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"})
+                """.formatted(directory.resolve("override")));
+        String command = "PYTHONPATH=examples/targets python3 -B " + script;
+        runCampaign(command, "--max-experiments=2");
+
+        assertThat(runCampaign(command).err()).doesNotContain("Resuming");
     }
 
     @Test

@@ -76,6 +76,14 @@ class CombinedFailuresIT extends CampaignTestBase {
     }
 
     @Test
+    @ExpectedFailure
+    void anotherFailedCheckOfALaterRequestIsReported() throws IOException {
+        runEffects("out", "violation wrong-total");
+
+        assertThat(readResult("out").findings().get(0).reason()).contains("the total is wrong");
+    }
+
+    @Test
     void aCheckThatEndsASessionAlsoFollowsTheRequestsAfterAViolation() throws IOException {
         Path requests = Files.writeString(
                 directory.resolve("requests.jsonl"), "{\"device\": \"tv\"}\n{\"device\": \"phone\"}\n");

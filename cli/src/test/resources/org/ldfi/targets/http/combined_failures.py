@@ -49,7 +49,7 @@ class Handler(BaseHTTPRequestHandler):
         violation_file = Path(os.environ["LDFI_SCRATCH_DIRECTORY"], "violation-" + run_id)
         status = 503 if HAS_OUTAGE.is_set() and path == "/page" else 200
         body = violation_file.read_bytes() if violation_file.exists() else b"ok"
-        if path == "/violation" and HAS_WRONG_TOTAL.is_set():
+        if path == "/violation" and HAS_WRONG_TOTAL.is_set() and not violation_file.exists():
             body = b"the total is wrong"
         if path == "/violation":
             HAS_SESSION.clear()
