@@ -62,12 +62,13 @@ class SharedStateIT extends CampaignTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"watching", "stopping"})
     void anInterruptedExperimentOfAWorkerEndsAfterItsServicesHaveStopped(String markerName) throws Exception {
-        String commands = """
+        String commands =
+                """
                 repeats: 1
                 reset: 'touch %s/running'
-                stop: 'cd %1$s; test -e running || exit 0; touch stopping; sleep 0.5; rm running stopping'
-                expect: {command: 'cd %1$s; echo >> $LDFI_RUN_ID; test $(wc -l < $LDFI_RUN_ID) != 3 || { trap "" TERM; touch watching; sleep 0.5; }'}
-                """.formatted(directory);
+                stop: 'cd %1$s; test -e running || exit 0; touch stopping; test %3$s = watching || { %2$s; }; rm running stopping'
+                expect: {command: 'cd %1$s; echo >> $LDFI_RUN_ID; test $(wc -l < $LDFI_RUN_ID) != 3 || { trap "" TERM; touch watching; %2$s; }'}
+                """.formatted(directory, "until test -e interrupted; do sleep 0.05; done; sleep 0.5", markerName);
         String text = Files.readString(writeServices(formatVerdictService("front", "untraced_fallback --fixed")
                 + formatService("store", "leaf", 1)
                 + commands));
@@ -80,6 +81,7 @@ class SharedStateIT extends CampaignTestBase {
             Awaitility.await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(directory.resolve(markerName)));
 
             thread.interrupt();
+            Files.createFile(directory.resolve("interrupted"));
 
             assertThatThrownBy(experiment::get).hasCauseInstanceOf(TargetException.class);
             assertThat(directory.resolve("running")).doesNotExist();
