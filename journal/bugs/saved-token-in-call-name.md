@@ -9,3 +9,6 @@ Found by an independent model tester.
 **Fix.** That of the other bug: the name gets its mask before any answer uses it. The reproduction leaks nothing.
 
 **Test.** `CoverageIT.generatedIdInACallOfOnlyTheFirstRequestIsMasked` shows the mask; it does not search the output for the token.
+
+**Recurrence.** [Logging the first request's calls](interruption-forgets-first-call.md) put the unmasked name into the log again. It now holds a hash of the name, as
+`RetainedEvidenceIT.theCallsOfTheFirstRequestOutlastAnInterruption` checks.

@@ -203,6 +203,11 @@ class RetainedEvidenceIT extends CampaignTestBase {
 
         interruptExperiment(log, 0, services);
 
+        // The name of a first call can hold a token.
+        assertThat(log.listDiscoveries(0))
+                .filteredOn(text -> text.contains(Discovery.UnmatchedCalls.class.getSimpleName()))
+                .isNotEmpty()
+                .noneMatch(text -> text.contains("item"));
         assertThat(judgeFaults(log, 0, services).notes().remarks())
                 .filteredOn(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX))
                 .hasSize(hasGap ? 1 : 0);

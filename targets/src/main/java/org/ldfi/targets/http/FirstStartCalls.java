@@ -26,10 +26,20 @@ final class FirstStartCalls {
 
     private final Map<Experiment, List<Discovery.UnmatchedCalls>> adoptedCallsByRequest = new HashMap<>();
 
-    record CallDigest(String service, String callName, int requestHash) {
-        /** Returns the service and the HTTP method or command, which no naming rule changes. */
-        List<String> readOperation() {
-            return Stream.of(callName.split("\\.", 3)).limit(2).toList();
+    /** What the log holds of a call; its name may still have an unmasked token. No naming rule changes {@code operation}, the service and method. */
+    record CallDigest(String service, List<String> operation, int nameHash, int requestHash) {
+        static CallDigest of(Call call) {
+            // Names look like store.get.item or cache.0.tcp.incr.
+            String[] segments = call.callName().split("\\.", -1);
+            int methodIndex = call.callName().startsWith(call.instance() + ".") ? 3 : 1;
+            return new CallDigest(
+                    call.getService(),
+                    Stream.concat(
+                                    Stream.of(call.getService()),
+                                    Stream.of(segments).skip(methodIndex).limit(1))
+                            .toList(),
+                    call.callName().hashCode(),
+                    call.request().hashCode());
         }
     }
 
@@ -40,11 +50,8 @@ final class FirstStartCalls {
 
     /** A first {@code run} with an error or a timeout is no evidence, because that may have caused its further calls. */
     synchronized void addRun(Experiment faultFree, Observation run) {
-        List<CallDigest> calls = run.streamCalls()
-                .map(call -> new CallDigest(
-                        call.getService(), call.callName(), call.request().hashCode()))
-                .distinct()
-                .toList();
+        List<CallDigest> calls =
+                run.streamCalls().map(CallDigest::of).distinct().toList();
         for (Discovery.UnmatchedCalls logged : adoptedCallsByRequest.getOrDefault(faultFree, List.of())) {
             // A call that any process has matched stays matched.
             getUnmatchedCalls(faultFree)
@@ -73,8 +80,8 @@ final class FirstStartCalls {
         Map<List<String>, Integer> firstCounts = countRequests(firstCalls);
         Map<List<String>, Integer> laterCounts = countRequests(laterCalls);
         return firstCalls.stream()
-                .filter(call -> laterCounts.getOrDefault(call.readOperation(), 0)
-                        < firstCounts.getOrDefault(call.readOperation(), 0))
+                .filter(call ->
+                        laterCounts.getOrDefault(call.operation(), 0) < firstCounts.getOrDefault(call.operation(), 0))
                 .toList();
     }
 
@@ -101,11 +108,12 @@ final class FirstStartCalls {
     }
 
     private Map<List<String>, Integer> countRequests(List<CallDigest> calls) {
-        List<String> backgroundNames = names.listBackgroundCommands();
+        List<Integer> backgroundHashes =
+                names.listBackgroundCommands().stream().map(String::hashCode).toList();
         return calls.stream()
-                .filter(call -> !backgroundNames.contains(call.callName()))
+                .filter(call -> !backgroundHashes.contains(call.nameHash()))
                 .collect(Collectors.groupingBy(
-                        CallDigest::readOperation,
+                        CallDigest::operation,
                         Collectors.mapping(
                                 CallDigest::requestHash, Collectors.collectingAndThen(Collectors.toSet(), Set::size))));
     }
