@@ -175,11 +175,12 @@ def serve_health_fallback(request: Request) -> int:
 
 
 def serve_replicated_fallback(request: Request) -> int:
-    """As `health_fallback`, with the second backup in 2 of each 5 fallbacks."""
+    """Calls a backup only if the store has been down for a second since the last request."""
     if is_store_down():
         call_backup(period=5, request=request)
     else:
         call_store(request)
+    state["up_time"] = time.monotonic()
     return 200
 
 
