@@ -83,6 +83,26 @@ class TimeLimitTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(7));
     }
 
+    @Test
+    @ExpectedFailure
+    void slowStopCommandEnds() throws Exception {
+        Path file =
+                Files.writeString(Files.createDirectory(root.resolve("system")).resolve("services.yaml"), """
+                version: 1
+                start: 'true'
+                stop: test -e ../stopped || { touch ../stopped; sleep 15; }
+                stateless: true
+                request: {service: front, path: /}
+                services:
+                  front: {start: 'exec python3 -m http.server --bind 127.0.0.1 $PORT'}
+                """);
+        long startNanos = System.nanoTime();
+
+        new Campaigns(root).run("out", "--services", file, "--max-duration=5s");
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(15));
+    }
+
     @ParameterizedTest
     @CsvSource({
         "examples/example.yaml",

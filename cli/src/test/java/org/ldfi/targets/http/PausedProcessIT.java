@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
@@ -63,12 +65,14 @@ class PausedProcessIT extends CampaignTestBase {
     @Test
     @ExpectedFailure
     void aFallbackAfterAPauseInTheVeryFirstRequestIsNoCoverageGap() throws Exception {
-        runWithPausedBaseline("pause_in_first_request").assertExitCode(ExitCode.OK);
+        runWithPausedBaseline("pause_in_first_request", "stateless: true").assertExitCode(ExitCode.OK);
     }
 
-    @Test
-    void aFallbackAfterAPauseIsNoPartOfTheBaseline() throws Exception {
-        runWithPausedBaseline("pause_in_third_request").assertExitCode(ExitCode.OK);
+    /** The cumulative check fails in the second request of two starts, so the pause comes in the third. */
+    @ParameterizedTest
+    @ValueSource(strings = {"stateless: true", "expect: {command: 'grep -qx 1 $LDFI_SCRATCH_DIRECTORY/request-count'}"})
+    void aFallbackAfterAPauseIsNoPartOfTheBaseline(String settings) throws Exception {
+        runWithPausedBaseline("pause_in_third_request", settings).assertExitCode(ExitCode.OK);
 
         assertThat(directory.resolve("paused")).exists();
         assertThat(directory.resolve("out/experiments.jsonl"))
@@ -77,10 +81,11 @@ class PausedProcessIT extends CampaignTestBase {
                 .doesNotContain("error:backup");
     }
 
-    private CommandResult runWithPausedBaseline(String role) throws Exception {
+    private CommandResult runWithPausedBaseline(String role, String settings) throws Exception {
         Path file = writeServices(formatVerdictService("front", role).replace("verdicts.py", "paused_baseline.py")
                 + formatService("store", "leaf", 1) + formatService("backup", "leaf", 1)
-                + "stateless: true\nrepeats: 1\ncopies: 1");
+                + settings + "\nrepeats: 1\ncopies: 1");
+        Files.writeString(file, Files.readString(file).replace("?id=${run_id}", ""));
         return Shell.createInCheckout(directory)
                 .runCommand("export LDFI_PID=$$; exec ldfi run --max-faults 1 --fault-kinds error -o out --services "
                         + file);

@@ -13,6 +13,7 @@ PAUSE_MARKER = Path(os.environ["START_LOG"]).parent / "paused"
 def call_replica(request: Request, pause_request_number: int, fallback_count: int) -> int:
     """Pauses ldfi once, in request `pause_request_number`. The store is then down for `fallback_count` requests."""
     state["request_count"] = state.get("request_count", 0) + 1
+    Path(os.environ["LDFI_SCRATCH_DIRECTORY"], "request-count").write_text(str(state["request_count"]))
     if state["request_count"] == pause_request_number and not PAUSE_MARKER.exists():
         PAUSE_MARKER.touch()
         os.kill(int(os.environ["LDFI_PID"]), signal.SIGSTOP)

@@ -32,6 +32,9 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
     /** For a failure that follows several passes. A rare one is likely to come in some run of a long sequence. */
     private static final int MAX_TRANSIENT_START_COUNT = 8;
 
+    /** How often a pause discards the runs of a baseline. A process that keeps pausing must still make progress. */
+    private static final int MAX_PAUSE_COUNT = 2;
+
     /** The first request, and enough later ones to show which parts of their calls' names vary. */
     private static final int RUN_COUNT = 4;
 
@@ -114,6 +117,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         boolean isStateless = bed.file.isStateless();
         RunClassifier classifier = new RunClassifier(Set.of());
         int failureCount = 0;
+        int pauseCount = 0;
         for (int startCount = 1; ; startCount++) {
             if (!copy.isHealthy() && !lease.isExclusive()) {
                 throw new DisturbedRunException();
@@ -126,12 +130,13 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 bed.backgroundCommands.watchFirstCopy(copy);
             }
             bed.warmUp(trial, lease);
-            BooleanSupplier hasPaused = startCount < MAX_START_COUNT ? watchPauses(copy) : () -> false;
+            BooleanSupplier hasPaused = pauseCount < MAX_PAUSE_COUNT ? watchPauses(copy) : () -> false;
             CausedMessages messages = new CausedMessages();
             List<Observation> runs = recordRuns(lease, messages, intervals);
             Observation last = runs.get(runs.size() - 1);
             Failure failure = last.failure();
             if (failure == null && hasPaused.getAsBoolean()) {
+                pauseCount++;
                 recoverFromPause(copy);
                 continue;
             }
@@ -151,7 +156,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                 bed.failures.addSample(experiment, sample);
                 failureCount += sample.isCounted() ? 1 : 0;
                 if (failureCount >= (runs.size() > 2 ? MAX_TRANSIENT_START_COUNT : MAX_START_COUNT)
-                        || startCount == RepeatPolicy.DETECTION_PASS_COUNT) {
+                        || startCount >= RepeatPolicy.DETECTION_PASS_COUNT) {
                     throw createError(copy, failure, runs.size(), last.slowPath());
                 }
             }
@@ -166,6 +171,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
                         Collections.max(List.of(bed.file.timing().lateWindow(), intervals.getMaxInterval()));
                 Observation idleRun = needsIdleRun(baseline) ? recordIdleRun(lease, runs, idleTime) : null;
                 if (idleRun != null && hasPaused.getAsBoolean()) {
+                    pauseCount++;
                     recoverFromPause(copy);
                     continue;
                 }
