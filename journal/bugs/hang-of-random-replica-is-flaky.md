@@ -1,4 +1,4 @@
-# The hang of a replica that callers choose at random was flaky
+# The hang of a replica that callers choose at random was flaky (partly open)
 
 Found by an independent model tester.
 
@@ -10,3 +10,6 @@ Found by an independent model tester.
 the limit of an experiment either, which the test reached next. A delayed request that has missed the replica is repeated up to 29 times, at two windows each.
 
 **Test.** `RetainedEvidenceIT.theHangOfAReplicaPassesAlthoughManyWatchedRunsChooseAnother` and `theHangOfAReplicaPassesAlthoughADelayedRequestChoosesAnother`.
+
+**Open.** If only delayed requests make the choice, another worker or a resume may not see the replica in its own two, and the set is flaky. A fix needs a survey of the routing in
+16 delayed requests, at two windows each, and was not built. `theHangOfAReplicaThatOnlyAnotherProcessHasSeenPasses` is expected to fail.

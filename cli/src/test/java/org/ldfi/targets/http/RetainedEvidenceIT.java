@@ -126,6 +126,15 @@ class RetainedEvidenceIT extends CampaignTestBase {
         assertPass(judgeFaults(new FakeCampaignLog(), 1500, services, "crash:store.0", "hang:backup.1"));
     }
 
+    /** The two delayed requests without the hang both choose the first replica. */
+    @Test
+    @ExpectedFailure(isIntermittent = true)
+    void theHangOfAReplicaThatOnlyAnotherProcessHasSeenPasses() throws Exception {
+        Files.writeString(directory.resolve("fallbacks"), "\n\n");
+
+        theHangOfAReplicaPassesAlthoughADelayedRequestChoosesAnother();
+    }
+
     private Judgement judgeFallback(String option, String settings, String... faults)
             throws IOException, TargetException {
         String services = formatFront("health_fallback " + option)
