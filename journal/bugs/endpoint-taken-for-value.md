@@ -11,7 +11,10 @@ then hid one at `/ship`.
 stored findings replay. The first fix required three variants instead. Another independent model tester broke it with a word that a service chooses at its
 start, and with ids beside the words.
 
-**Test.** `twoEndpointsThatReplaceEachOtherAreNoGeneratedValue` and `onlyTheVaryingSegmentOfAPathIsMasked` in `CoverageIT`.
+A third tester found that the same word in another path or request still caused the mask. Words now count for each request and path prefix.
+
+**Test.** `anEndpointKeepsItsNameIfAnotherPathOrRequestHasItsWord`,
+`twoEndpointsThatReplaceEachOtherAreNoGeneratedValue` and `onlyTheVaryingSegmentOfAPathIsMasked` in `CoverageIT`.
 
 **Cost.** The fault ids and finding ids of such calls change. Endpoints that alternate in later requests still give [a mask that covers
 constants](path-mask-covers-constant.md).

@@ -77,6 +77,15 @@ class CoverageIT {
         assertThat(listFaultSets()).containsExactly("error:store.get." + endpoint + "._@1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"upsert-stock", "upsert-plans"})
+    void anEndpointKeepsItsNameIfAnotherPathOrRequestHasItsWord(String variant) throws IOException {
+        runCampaign(variant, variant.equals("upsert-plans") ? PLAN_REQUESTS : REQUEST + "repeats: 1", "error")
+                .assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).isNotEmpty().allMatch(line -> line.contains("error:store.get.carts.charge@1"));
+    }
+
     @Test
     void outboxOnAPolledPathLeavesTheVerdictIncomplete() throws IOException {
         CommandResult run = runCampaign("outbox", REQUEST + "settle_ms: 100", "error");

@@ -84,6 +84,12 @@ def handle_request(path: str, context: dict[str, str]) -> int:
         suffix = f"/{secrets.randbits(80)}" if VARIANT == "signup-id" else ""
         call_service("store", ("/signup" if next(request_numbers) == 1 else "/signin") + suffix, context)
         return 200 if call_service("store", "/charge" + suffix, context) else 500
+    if VARIANT.startswith("upsert"):
+        is_new_cart = plan != "a" and next(request_numbers) == 1
+        call_service("store", "/carts/create" if is_new_cart else "/carts/update", context)
+        if VARIANT == "upsert-stock":
+            call_service("store", "/stock/update", context)
+        return 200 if call_service("store", "/carts/charge", context) else 500
     if VARIANT == "layout":
         return 200 if call_service("store", "/layouts/" + ["control", "treatment"][start_count % 2], context) else 500
     return 200

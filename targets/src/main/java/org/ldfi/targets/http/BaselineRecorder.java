@@ -292,7 +292,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
             if (run.failure() != null) {
                 break;
             }
-            bed.names.endpointWords.addRun(run, runs.size() == 1);
+            bed.names.endpointWords.addRun(experiment.request(), run, runs.size() == 1);
             if (runs.size() > 1) {
                 messages.addRun(lease.copy().getRegistry().getLatestExemptMessages());
                 bed.names.learnMasks(runs.get(runs.size() - 2), run);
@@ -370,7 +370,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         Observation run = executeFirstRun(lease);
         Failure failure = run.failure();
         if (failure == null) {
-            bed.names.endpointWords.addRun(run, true);
+            bed.names.endpointWords.addRun(experiment.request(), run, true);
             bed.names.learnMasks(runs.get(0), run);
             trial.checkCurrent();
         } else {

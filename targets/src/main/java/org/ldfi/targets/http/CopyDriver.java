@@ -123,7 +123,7 @@ final class CopyDriver {
         }
         if (faults.size() == 0 && isOwnBaseline) {
             if (requestCount > 1 && !lease.copy().getRegistry().hasServedFaults()) {
-                bed.names.endpointWords.addRun(latestRun, false);
+                bed.names.endpointWords.addRun(trial.experiment().request(), latestRun, false);
             }
             if (latestRun.failure() == null) {
                 // A known call with a new value in its name is no rare call.

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.ldfi.model.Request;
 
 /**
  * Tells two endpoints from a generated value. A word in a path of only the first request after a start, such as {@code /signup}, and one
@@ -22,18 +24,25 @@ final class EndpointWords {
     /** The names of the calls that faults have been aimed at. */
     private final Set<String> faultedNames = new HashSet<>();
 
-    private record Word(String service, int index, String text) {}
+    private final Set<Request> requests = new HashSet<>();
+
+    /** A segment of a call that serves {@code request}. The {@code prefix} has the service and the words before it. */
+    private record Word(Request request, List<String> prefix, String text) {}
 
     /** Records the words of {@code run}, which has no faults and follows none. */
-    synchronized void addRun(Observation run, boolean isFirstRequest) {
+    synchronized void addRun(Request request, Observation run, boolean isFirstRequest) {
+        requests.add(request);
         run.streamCalls()
-                .forEach(call -> (isFirstRequest ? firstWords : laterWords).addAll(listWords(call.callName())));
+                .forEach(
+                        call -> (isFirstRequest ? firstWords : laterWords).addAll(listWords(request, call.callName())));
     }
 
     /** Returns whether two names that have replaced each other shall become {@code maskedName}. */
     synchronized boolean confirmMask(String maskedName, String name, String otherName) {
         if (faultedNames.contains(maskedName)
-                || !(replacesFirstWord(name, otherName) || replacesFirstWord(otherName, name))) {
+                || requests.stream()
+                        .noneMatch(request -> replacesFirstWord(request, name, otherName)
+                                || replacesFirstWord(request, otherName, name))) {
             return true;
         }
         variantsByMaskedName.put(maskedName, List.of(name, otherName));
@@ -45,20 +54,22 @@ final class EndpointWords {
         return faultedNames.add(faultedName) ? variantsByMaskedName.getOrDefault(faultedName, List.of()) : List.of();
     }
 
-    private boolean replacesFirstWord(String laterCall, String firstCall) {
-        return listWords(firstCall).stream()
+    private boolean replacesFirstWord(Request request, String laterCall, String firstCall) {
+        return listWords(request, firstCall).stream()
                 .filter(word -> firstWords.contains(word) && !laterWords.contains(word))
-                .anyMatch(word -> listWords(laterCall).stream()
-                        .anyMatch(later -> later.index() == word.index()
+                .anyMatch(word -> listWords(request, laterCall).stream()
+                        .anyMatch(later -> later.prefix().equals(word.prefix())
                                 && laterWords.contains(later)
                                 && !firstWords.contains(later)));
     }
 
-    private static List<Word> listWords(String name) {
+    private static List<Word> listWords(Request request, String name) {
         List<String> segments = NameTemplates.splitName(NameTemplates.joinQueryValues(name));
-        return IntStream.range(2, segments.size())
-                .mapToObj(index -> new Word(segments.get(0), index, segments.get(index)))
-                .filter(word -> WORD.matcher(word.text()).matches())
+        List<String> texts = Stream.concat(
+                        Stream.of(segments.get(0)), segments.stream().skip(1).filter(WORD.asMatchPredicate()))
+                .toList();
+        return IntStream.range(2, texts.size())
+                .mapToObj(index -> new Word(request, texts.subList(0, index), texts.get(index)))
                 .toList();
     }
 }
