@@ -184,6 +184,8 @@ class RetainedEvidenceIT extends CampaignTestBase {
     @CsvSource({
         "file_cache, true",
         "file_cache --nonce, true",
+        "file_cache --poll, true",
+        "file_cache --poll --scratch, false",
         "file_cache --nonce --update, true",
         "second_miss_cache, true",
         "second_miss_cache --scratch, false",
@@ -200,13 +202,19 @@ class RetainedEvidenceIT extends CampaignTestBase {
                 .allMatch(remark -> remark.text().contains("calls to store"));
     }
 
-    /** The check of the third run follows the comparison of the first run with later ones. */
+    /** The interruption comes in the check of the run with {@code runNumber}. */
     @ParameterizedTest
-    @CsvSource({"file_cache, true", "file_cache --scratch, false"})
-    void theCallsOfTheFirstRequestOutlastAnInterruption(String role, boolean hasGap) throws Exception {
+    @CsvSource({
+        "file_cache, 1, true",
+        "file_cache, 3, true",
+        "file_cache --scratch, 1, false",
+        "file_cache --scratch, 3, false"
+    })
+    void theCallsOfTheFirstRequestOutlastAnInterruption(String role, int runNumber, boolean hasGap) throws Exception {
         String services = formatFront(role) + formatService("store", "leaf", 1) + "settle_ms: 5\n"
                 + "expect: {command: 'cd " + directory
-                + "; test -e waiting && exit 0; echo $LDFI_RUN_ID >> checks; test $(sort -u checks | wc -l) != 3 || "
+                + "; test -e waiting && exit 0; echo $LDFI_RUN_ID >> checks; test $(sort -u checks | wc -l) != "
+                + runNumber + " || "
                 + AWAIT_INTERRUPT + "'}";
         FakeCampaignLog log = new FakeCampaignLog();
 

@@ -63,6 +63,8 @@ def serve_file_cache(request: Request) -> int:
             connection.getresponse().read()
     if not cache_path.exists() and call_store(request):
         cache_path.touch()
+        # The first request lasts long enough to meet a poll.
+        time.sleep(0.5 if "--poll" in sys.argv else 0)
     if "--nonce" in sys.argv:
         call(f"{os.environ['BACKUP_URL']}/audit?nonce=n{time.monotonic_ns()}", request.context)
     return 200 if cache_path.exists() else 500
@@ -191,6 +193,13 @@ def is_store_down() -> bool:
     return time.monotonic() - state.setdefault("up_time", time.monotonic()) > 1
 
 
+def poll_backup() -> None:
+    while True:
+        with suppress(OSError):
+            call(os.environ["BACKUP_URL"] + "/flags", {})
+        time.sleep(0.2)
+
+
 def check_health() -> None:
     while True:
         is_store_down()
@@ -199,4 +208,6 @@ def check_health() -> None:
 
 if {"health_fallback", "replicated_fallback"} & set(sys.argv):
     threading.Thread(target=check_health, daemon=True).start()
+if "--poll" in sys.argv:
+    threading.Thread(target=poll_backup, daemon=True).start()
 server.serve_forever()

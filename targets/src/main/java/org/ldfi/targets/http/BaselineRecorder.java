@@ -341,9 +341,7 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
 
     private Observation executeRun(Lease lease)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        Observation run = bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
-        bed.firstStartCalls.addRun(experiment, run);
-        return run;
+        return bed.executeRun(trial, lease, FaultSet.EMPTY, RunMode.JUDGED);
     }
 
     private Observation executeFirstRun(Lease lease)

@@ -62,6 +62,7 @@ final class FirstStartCalls {
                                     oldCalls.stream().filter(newCalls::contains).toList());
         }
         adoptedCallsByRequest.remove(faultFree);
+        boolean isFirstRun = !commonCallsByRequest.containsKey(faultFree);
         boolean isUndisturbed = run.failure() == null && run.countOwnFailures() == 0 && !run.hasDelaySymptom();
         List<CallDigest> commonCalls = commonCallsByRequest.computeIfAbsent(
                 faultFree, key -> new ArrayList<>(isUndisturbed ? calls : List.of()));
@@ -70,6 +71,9 @@ final class FirstStartCalls {
             getUnmatchedCalls(faultFree).put(UUID.randomUUID(), missingCalls);
         }
         getUnmatchedCalls(faultFree).replaceAll((id, firstCalls) -> listMissingCalls(firstCalls, calls));
+        if (isFirstRun) {
+            getUnmatchedCalls(faultFree).put(UUID.randomUUID(), List.copyOf(commonCalls));
+        }
         getUnmatchedCalls(faultFree)
                 .forEach((id, unmatchedCalls) -> discoveries.publishDiscovery(
                         new Discovery.UnmatchedCalls(id, Discovery.ExperimentKey.of(faultFree), unmatchedCalls)));

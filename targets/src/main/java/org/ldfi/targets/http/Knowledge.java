@@ -60,6 +60,12 @@ final class Knowledge {
         return baselineSlots.computeIfAbsent(faultFreeExperiment, key -> new BaselineSlot());
     }
 
+    /** Returns whether the current thread is recording the baseline of {@code experiment}. */
+    boolean isRecordingBaseline(Experiment experiment) {
+        BaselineSlot slot = baselineSlots.get(experiment);
+        return slot != null && Thread.holdsLock(slot);
+    }
+
     /** Streams the requests whose baselines this process has been asked for. */
     Stream<Request> streamRequests() {
         return baselineSlots.keySet().stream().map(Experiment::request);

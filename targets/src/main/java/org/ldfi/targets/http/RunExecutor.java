@@ -159,6 +159,7 @@ final class RunExecutor {
                     trial.awaitTime(file.timing().lateWindow());
                 }
                 transcript = sendSteps(copy, experiment, run, mode, trial.bed().clock);
+                recordBaselineCalls(trial, experiment, mode, transcript);
                 if (mode == RunMode.HELD && transcript.failure() == null) {
                     holdFaults(trial, copy, run, transcript.record());
                 }
@@ -243,6 +244,15 @@ final class RunExecutor {
         return failure == null
                 || failure.equals(transcript.failure())
                 || (faults.size() > 0 && failure.isUntraced() && !failure.isExit());
+    }
+
+    /** The request may have filled a cache, so its calls count even if a discovery or an interruption ends its run. */
+    private void recordBaselineCalls(Trial trial, Experiment experiment, RunMode mode, Transcript transcript) {
+        if (mode == RunMode.JUDGED && trial.knowledge().isRecordingBaseline(experiment)) {
+            trial.bed()
+                    .firstStartCalls
+                    .addRun(experiment, createObservation(transcript, FaultSet.EMPTY, transcript.failure()));
+        }
     }
 
     private Observation createObservation(Transcript transcript, FaultSet faults, @Nullable Failure failure) {
