@@ -152,6 +152,29 @@ class ChangingTargetTest {
     }
 
     @Test
+    @ExpectedFailure
+    void aCampaignResumesOverAnExistingDatabaseThatRunsWithFaultsWrite() throws IOException {
+        Path script = Files.writeString(
+                Files.createDirectory(directory.resolve("target")).resolve("main.py"),
+                """
+                import sqlite3
+                from ldfi_plain import serve_handlers
+
+                def run_client(client):
+                    database = sqlite3.connect("%s")
+                    if client.call_instance("pay", "bank.0", 50) != "ok":
+                        database.executescript("CREATE TABLE IF NOT EXISTS failures (name TEXT)")
+                    return "pass"
+
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"})
+                """.formatted(Files.createFile(directory.resolve("events.db"))));
+        String command = "PYTHONPATH=examples/targets python3 -B " + script;
+        runCampaign(command, "--max-experiments=2");
+
+        assertThat(runCampaign(command).err()).contains("Resuming");
+    }
+
+    @Test
     void aCampaignResumesRepeatedlyOverACacheThatRunsWithFaultsWrite() throws IOException {
         Path script = Files.writeString(
                 Files.createDirectory(directory.resolve("target")).resolve("main.py"),
