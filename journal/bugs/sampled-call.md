@@ -7,3 +7,4 @@
 - **Wrong guess:** That a short baseline which looks like a rotation leads to a report of hidden state. Its test passed without a change.
 - **Test:** `SampledCallsIT`.
 - **Cost:** The crash of a service that only some requests call needs 44 passes, also if they are slow. Its window for late work may follow a run without the call; that of a fault in the call itself does not.
+- **Open, for pairs:** Few runs make two sampled calls at once, so their pair can be flaky. `SampledCallsIT.aPairInTwoSampledCallsPassesIfFewRunsMakeBoth` is expected to fail.
