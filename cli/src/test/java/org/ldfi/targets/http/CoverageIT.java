@@ -87,6 +87,13 @@ class CoverageIT {
     }
 
     @Test
+    void callThatOnlyARepeatWithAFaultShowsGetsItsOwnFault() throws IOException {
+        runCampaign("long-batch", REQUEST + "settle_ms: 5", "error").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).containsExactly("error:store.get.flush@1");
+    }
+
+    @Test
     void outboxOnAPolledPathLeavesTheVerdictIncomplete() throws IOException {
         CommandResult run = runCampaign("outbox", REQUEST + "settle_ms: 100", "error");
 

@@ -77,6 +77,8 @@ def handle_request(path: str, context: dict[str, str]) -> int:
         call_service("store", "/artwork", context)
     if VARIANT == "batch" and next(request_numbers) % 6 == 0 and not call_service("store", "/flush", context):
         return 500
+    if VARIANT == "long-batch" and next(request_numbers) % 10 == 0 and not call_service("store", "/flush", context):
+        return 500
     if VARIANT.startswith("key-") and next(request_numbers) == 1:
         key = "".join(secrets.choice(VARIANT.partition("-")[2]) for _ in range(24))
         return 200 if call_service("store", "/keys/" + key, context) else 500

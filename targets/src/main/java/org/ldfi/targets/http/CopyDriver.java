@@ -2,6 +2,8 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -33,6 +35,9 @@ final class CopyDriver {
 
     /** The instances that may hold state, and that ldfi can restart. */
     private final Set<String> suspectInstances;
+
+    /** For each fault set, the names of the calls of its first passing run that the baseline lacks. */
+    private final Map<FaultSet, Set<String>> newCallNamesByFaults = new HashMap<>();
 
     private @Nullable Observation latestRun;
     private int requestCount;
@@ -121,6 +126,9 @@ final class CopyDriver {
         if (mode == RunMode.RECOVERING && !hasBaselineStatuses(latestRun)) {
             degradedRequestNumber = requestCount;
         }
+        if (faults.size() > 0 && latestRun.failure() == null && latestRun.slowPath() == null) {
+            compareRepeat(faults, latestRun);
+        }
         if (faults.size() == 0 && isOwnBaseline) {
             if (requestCount > 1 && !lease.copy().getRegistry().hasServedFaults()) {
                 bed.names.endpointWords.addRun(trial.experiment().request(), latestRun, false);
@@ -134,6 +142,18 @@ final class CopyDriver {
                     trial, latestRun, baseline, lease.copy().getRegistry().hasServedFaults());
         }
         return latestRun;
+    }
+
+    /** A call that only some runs of {@code faults} make may depend on the number of requests, and so also come without faults. */
+    private void compareRepeat(FaultSet faults, Observation run) {
+        Set<String> callNames = run.streamCalls().map(Call::callName).collect(Collectors.toSet());
+        baseline.runs().stream()
+                .flatMap(Observation::streamCalls)
+                .map(Call::callName)
+                .forEach(callNames::remove);
+        if (!newCallNamesByFaults.computeIfAbsent(faults, key -> callNames).equals(callNames)) {
+            trial.knowledge().repeatedCalls.addUnconfirmedCall(trial);
+        }
     }
 
     /** Restarts all that may hold state; with {@code isWholeSystem}, also the instances that are declared stateless. */

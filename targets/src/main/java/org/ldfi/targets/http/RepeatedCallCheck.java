@@ -12,7 +12,7 @@ import org.ldfi.targets.http.RunExecutor.RunMode;
 
 /**
  * Decides whether a call that has repeated an answered one is a stray retry or a {@linkplain CallNames#confirmRareCall rare call}. The
- * runs of the experiments may be too few for that. Thread-safe.
+ * runs of the experiments may be too few for that. It also looks for a call that only some repeats of a fault set have made. Thread-safe.
  */
 final class RepeatedCallCheck {
     /** More requests than an experiment sends between two restarts. */

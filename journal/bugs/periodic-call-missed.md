@@ -1,0 +1,9 @@
+# The flush of every tenth request got no faults
+
+- **Found by:** an independent model tester. 0.3.0 has it too.
+- **Symptom:** A defect in the flush of a batch passed for batches of 7, 10 and 16 requests.
+- **Cause:** Only runs without faults could show a rare call. In these systems each flush fell into a repeat with a fault.
+- **Fix:** If the passing runs of one set differ in the calls that the baseline lacks, `RepeatedCallCheck` sends its 128 requests without faults. Those decide, as before.
+- **Limits:** That check does not run in a system that is declared `stateless`.
+- **Test:** `CoverageIT.callThatOnlyARepeatWithAFaultShowsGetsItsOwnFault`.
+- **Cost:** One restart and 128 requests, once for each request of such a system. Not measured.
