@@ -7,3 +7,5 @@
 - **Limits:** That check does not run in a system that is declared `stateless`.
 - **Test:** `CoverageIT.callThatOnlyARepeatWithAFaultShowsGetsItsOwnFault`.
 - **Cost:** One restart and 128 requests, once for each request of such a system. Not measured.
+- **Side effect:** Another independent model tester found that those requests also reveal calls that 1 to 2% of the requests make at random. Such a correct system used to pass
+  with that call untested, and can now be [flaky](sampled-call.md). The fix stays, since a false pass is worse.
