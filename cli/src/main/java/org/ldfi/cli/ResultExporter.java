@@ -9,8 +9,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.CoverageMessage;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.mesh.UnreachedSteps;
 import org.ldfi.model.Experiment;
@@ -136,6 +138,7 @@ final class ResultExporter {
         if (verdict == Verdict.INCOMPLETE && scope.search().equals("whole-run")) {
             notices.addAll(remainingWork.listNotices(options.maxFaults()));
         }
+        CoverageMessage coverage = status.getCoverage();
         return new CampaignResult(
                 verdict,
                 options.maxFaults(),
@@ -150,6 +153,15 @@ final class ResultExporter {
                 summary.getElapsedMs(),
                 status.getPromisesList(),
                 notices,
+                coverage.getOpenGapsList().stream()
+                        .map(CoverageCodec::decodeGap)
+                        .toList(),
+                coverage.getWaivedGapsList().stream()
+                        .map(gap -> new CampaignResult.WaivedGap(CoverageCodec.decodeGap(gap), gap.getWaiverReason()))
+                        .toList(),
+                coverage.getLimitsList().stream()
+                        .map(CoverageCodec::decodeLimit)
+                        .toList(),
                 CampaignClient.decodeFindings(status).stream()
                         .map(this::convertFinding)
                         .toList(),

@@ -24,6 +24,15 @@ public interface CampaignContext {
     /** Adds the discovery of a coverage gap with {@code notice}. The results of a later search must carry that notice themselves. */
     void addGap(String text, String notice);
 
+    /** Adds a discovery that opens {@code gap}, or opens it again. The gap stays open if the search starts again. */
+    void openGap(String text, CoverageGap gap);
+
+    /** Adds a discovery that closes the gap with the key of {@code gap}, which need not be open. */
+    void closeGap(String text, CoverageGap gap, GapClosure closure);
+
+    /** Adds {@code limit} to the verdict, or replaces the one with its kind and subject. This discovery has an empty text. */
+    void addLimit(ScopeLimit limit);
+
     /** Adds a discovery that invalidates all results so far. */
     void restartSearch(String text, String reason);
 

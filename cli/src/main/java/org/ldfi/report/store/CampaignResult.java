@@ -4,6 +4,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CoverageGap;
+import org.ldfi.model.ScopeLimit;
 
 /**
  * The content of {@code result.json}.
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param findings confirmed findings, smallest fault set first
  * @param promises the target's promises on which the conclusions rest
  * @param notices what the user should know about this campaign, such as a withdrawn promise
+ * @param gaps the open coverage gaps
+ * @param limits what no experiment of this campaign could test
  */
 public record CampaignResult(
         Verdict verdict,
@@ -29,13 +33,21 @@ public record CampaignResult(
         long durationMs,
         List<String> promises,
         List<String> notices,
+        @OptionalKey List<CoverageGap> gaps,
+        @OptionalKey List<WaivedGap> waivedGaps,
+        @OptionalKey List<ScopeLimit> limits,
         List<FindingRecord> findings,
         List<ProgressSample> progress) {
     public CampaignResult {
         if (completeUpTo != null && (completeUpTo < 0 || completeUpTo > maxFaults)) {
             throw new IllegalArgumentException("complete_up_to is " + completeUpTo + ", expected 0 to " + maxFaults);
         }
+        gaps = LegacyGaps.addGaps(gaps, notices);
+        notices = LegacyGaps.removeGaps(notices);
     }
+
+    /** A coverage gap that does not prevent a verdict, because the user accepts it for {@code reason}. */
+    public record WaivedGap(CoverageGap gap, String reason) {}
 
     /** Returns {@link #completeUpTo}, unless the target was nondeterministic, which voids every conclusion. */
     public Optional<Integer> findTrustedSize() {

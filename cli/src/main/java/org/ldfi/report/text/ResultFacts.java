@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.solver.inferred.InferredStrategy;
 
@@ -26,6 +27,12 @@ public final class ResultFacts {
         facts.add(describeWork(result));
         facts.add(describeMethod(result));
         facts.add(describeAssumptions(result));
+        facts.add(new Fact(
+                "waived",
+                result.waivedGaps().stream().map(GapText::describeWaiver).toList()));
+        facts.add(new Fact(
+                "not covered", result.limits().stream().map(ScopeLimit::message).toList()));
+        facts.removeIf(fact -> fact.lines().isEmpty());
         return facts;
     }
 

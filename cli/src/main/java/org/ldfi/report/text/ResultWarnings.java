@@ -20,6 +20,7 @@ public final class ResultWarnings {
         if (result.stopReason() != StopReason.COMPLETE) {
             warnings.add(describeStop(result.stopReason()) + " " + describeCoverage(result));
         }
+        result.gaps().stream().map(GapText::describeGap).forEach(warnings::add);
         warnings.addAll(result.notices());
         addList(
                 warnings,

@@ -18,12 +18,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.model.Cause;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchOptions;
@@ -73,6 +75,10 @@ class CampaignDirectoryTest {
             5,
             List.of("structured"),
             List.of(),
+            List.of(new CoverageGap("late-call", "store.get", "a call came late", "raise late_window_ms")),
+            List.of(new CampaignResult.WaivedGap(
+                    new CoverageGap("late-call", "audit.put", "a call came late", ""), "audit only")),
+            List.of(new ScopeLimit("bypass", "", "calls that bypass the proxies")),
             List.of(FINDING),
             List.of(new CampaignResult.ProgressSample(1, 0, 2, 3, 4)));
     private static final List<ExperimentRecord> EXPERIMENTS = List.of(

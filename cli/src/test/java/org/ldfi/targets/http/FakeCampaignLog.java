@@ -1,14 +1,22 @@
 package org.ldfi.targets.http;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.ldfi.model.CampaignContext;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.GapClosure;
 import org.ldfi.model.Request;
+import org.ldfi.model.ScopeLimit;
 
 /** The log of a campaign on a cluster, in memory. */
 final class FakeCampaignLog implements CampaignContext {
     final List<String> restartReasons = new CopyOnWriteArrayList<>();
+    final Map<List<String>, CoverageGap> openGapsByKey = new ConcurrentHashMap<>();
+    final Map<List<String>, GapClosure> closuresByKey = new ConcurrentHashMap<>();
+    final List<ScopeLimit> limits = new CopyOnWriteArrayList<>();
     private final List<String> discoveries = new CopyOnWriteArrayList<>();
 
     @Override
@@ -34,6 +42,24 @@ final class FakeCampaignLog implements CampaignContext {
     @Override
     public void addGap(String text, String notice) {
         addDiscovery(text);
+    }
+
+    @Override
+    public void openGap(String text, CoverageGap gap) {
+        addDiscovery(text);
+        openGapsByKey.put(gap.toKey(), gap);
+    }
+
+    @Override
+    public void closeGap(String text, CoverageGap gap, GapClosure closure) {
+        addDiscovery(text);
+        openGapsByKey.remove(gap.toKey());
+        closuresByKey.put(gap.toKey(), closure);
+    }
+
+    @Override
+    public void addLimit(ScopeLimit limit) {
+        limits.add(limit);
     }
 
     @Override

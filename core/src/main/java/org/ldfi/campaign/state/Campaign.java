@@ -227,7 +227,12 @@ public final class Campaign {
                 finishEntry();
             }
             String reason = discoveries.applyReport(report, data, membership, summary.getTargetVersion());
-            if (running == null && Verdicts.applyLateDiscoveries(record, reason, discoveries.getGapNotices())) {
+            if (running == null
+                    && Verdicts.applyLateDiscoveries(
+                            record,
+                            reason,
+                            discoveries.getGapNotices(),
+                            discoveries.getCoverage().build())) {
                 record.setEndCount(record.getEndCount() + 1);
                 requireEndRecord(step);
             }
@@ -522,7 +527,9 @@ public final class Campaign {
     private void fillStatus(CampaignStatus.Builder status, Search search, long timeMs) {
         SearchViews.fillStatus(status, search);
         TaskReports.fillTotals(record, status.getSummaryBuilder().setElapsedMs(getElapsedMs(timeMs)));
-        status.addAllNotices(targetChecks.listNotices()).addAllNotices(discoveries.listNotices());
+        status.addAllNotices(targetChecks.listNotices())
+                .addAllNotices(discoveries.listNotices())
+                .setCoverage(discoveries.getCoverage());
         if (record.getDiscardedExperimentCount() > 0) {
             status.addNotices(
                     "another version of ldfi ran " + record.getDiscardedExperimentCount()

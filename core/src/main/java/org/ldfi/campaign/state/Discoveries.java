@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.ldfi.campaign.DiscoveryKey;
+import org.ldfi.campaign.proto.CoverageMessage;
 import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.DiscoveryRecord;
 import org.ldfi.campaign.proto.TaskReport;
@@ -18,9 +20,10 @@ public final class Discoveries {
     public static final long TASK_ID = -2;
 
     private final List<Discovery> discoveries = new ArrayList<>();
-    private final Set<String> texts = new HashSet<>();
+    private final Set<DiscoveryKey> keys = new HashSet<>();
     private final Set<String> gapNotices = new TreeSet<>();
     private final DiscoveryRecord.Builder record;
+    private CoverageTable coverage = new CoverageTable();
     private boolean needsOneMachine;
 
     Discoveries(DiscoveryRecord initialRecord) {
@@ -42,15 +45,13 @@ public final class Discoveries {
     String applyReport(TaskReport report, CampaignData data, Membership membership, String targetVersion) {
         String lastReason = "";
         for (Discovery discovery : report.getDiscoveriesList()) {
-            if (!texts.contains(discovery.getText())) {
+            if (!keys.contains(DiscoveryKey.of(discovery))) {
                 boolean isOtherBuild = !targetVersion.isEmpty()
                         && !discovery.getTargetVersion().isEmpty()
                         && !targetVersion.equals(discovery.getTargetVersion());
                 String reason = isOtherBuild ? "" : findRestartReason(discovery, data, membership);
-                addDiscovery(discovery.toBuilder()
-                        .setRestartReason(reason)
-                        .setGapNotice(isOtherBuild ? "" : discovery.getGapNotice())
-                        .build());
+                Discovery.Builder logged = discovery.toBuilder().setRestartReason(reason);
+                addDiscovery((isOtherBuild ? logged.clearGap().clearGapNotice() : logged).build());
                 if (!reason.isEmpty()) {
                     record.setPendingRestartReason(reason);
                     lastReason = reason;
@@ -81,7 +82,8 @@ public final class Discoveries {
 
     private void addDiscovery(Discovery discovery) {
         discoveries.add(discovery);
-        texts.add(discovery.getText());
+        keys.add(DiscoveryKey.of(discovery));
+        coverage.applyDiscovery(discovery);
         needsOneMachine |= discovery.getNeedsOneMachine();
         if (!discovery.getRestartReason().isEmpty()) {
             gapNotices.clear();
@@ -111,6 +113,10 @@ public final class Discoveries {
         return gapNotices;
     }
 
+    CoverageMessage.Builder getCoverage() {
+        return coverage.toMessage();
+    }
+
     boolean isRestartPending() {
         return !record.getPendingRestartReason().isEmpty();
     }
@@ -134,7 +140,8 @@ public final class Discoveries {
     /** Forgets everything, since the target of another search version may not understand the texts. */
     void clearDiscoveries() {
         discoveries.clear();
-        texts.clear();
+        keys.clear();
+        coverage = new CoverageTable();
         gapNotices.clear();
         record.clear();
         needsOneMachine = false;

@@ -5,6 +5,7 @@ import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.CoverageMessage;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.Verdict;
@@ -30,7 +31,8 @@ final class Verdicts {
         gapNotices.stream()
                 .filter(notice -> !status.getNoticesList().contains(notice))
                 .forEach(status::addNotices);
-        if (gapNotices.isEmpty() || status.getSummary().getCompleteUpTo() == 0) {
+        if ((gapNotices.isEmpty() && status.getCoverage().getOpenGapsCount() == 0)
+                || status.getSummary().getCompleteUpTo() == 0) {
             return reason;
         }
         status.getSummaryBuilder().setCompleteUpTo(0);
@@ -52,14 +54,17 @@ final class Verdicts {
     }
 
     /** Returns whether an ended campaign has changed, by a {@code restartReason} that is not empty or by new {@code gapNotices}. */
-    static boolean applyLateDiscoveries(CampaignRecord.Builder record, String restartReason, Set<String> gapNotices) {
+    static boolean applyLateDiscoveries(
+            CampaignRecord.Builder record, String restartReason, Set<String> gapNotices, CoverageMessage coverage) {
         if (!restartReason.isEmpty()) {
             retractCoverage(record, restartReason);
             return true;
         }
-        if (record.getStatusBuilder().getNoticesList().containsAll(gapNotices)) {
+        if (record.getStatusBuilder().getNoticesList().containsAll(gapNotices)
+                && record.getStatusBuilder().getCoverage().getOpenGapsList().containsAll(coverage.getOpenGapsList())) {
             return false;
         }
+        record.getStatusBuilder().setCoverage(coverage);
         CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
         StopReason reason = addGaps(record.getStatusBuilder(), gapNotices, summary.getStopReason());
         if (reason != summary.getStopReason()) {

@@ -7,19 +7,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.ldfi.campaign.CoverageCodec;
+import org.ldfi.campaign.DiscoveryKey;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.Discovery;
+import org.ldfi.campaign.proto.GapMessage;
 import org.ldfi.model.CampaignContext;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.GapClosure;
 import org.ldfi.model.Request;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.solver.SolverCodec;
 
 /** One worker's copy of a campaign's discoveries, and those of its own that it has not seen in the log yet. It is thread-safe. */
 final class WorkerDiscoveries implements CampaignContext {
     private final Consumer<List<Discovery>> reporter;
     private final List<String> loggedTexts = new ArrayList<>();
-    private final Set<String> knownTexts = new HashSet<>();
-    private final Map<String, Discovery> pendingByText = new LinkedHashMap<>();
+    private final Set<DiscoveryKey> knownKeys = new HashSet<>();
+    private final Map<DiscoveryKey, Discovery> pendingByKey = new LinkedHashMap<>();
 
     private String targetVersion = "";
     private boolean needsOneMachine;
@@ -35,8 +41,8 @@ final class WorkerDiscoveries implements CampaignContext {
     synchronized void addLoggedDiscoveries(List<Discovery> discoveries) {
         for (Discovery discovery : discoveries) {
             loggedTexts.add(discovery.getText());
-            knownTexts.add(discovery.getText());
-            pendingByText.remove(discovery.getText());
+            knownKeys.add(DiscoveryKey.of(discovery));
+            pendingByKey.remove(DiscoveryKey.of(discovery));
             needsOneMachine |= discovery.getNeedsOneMachine();
         }
     }
@@ -50,7 +56,7 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     synchronized List<Discovery> listPendingDiscoveries() {
-        return List.copyOf(pendingByText.values());
+        return List.copyOf(pendingByKey.values());
     }
 
     @Override
@@ -85,6 +91,31 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     @Override
+    public void openGap(String text, CoverageGap gap) {
+        reportDiscovery(Discovery.newBuilder().setText(text).setGap(CoverageCodec.encodeGap(gap)));
+    }
+
+    @Override
+    public void closeGap(String text, CoverageGap gap, GapClosure closure) {
+        Discovery.Builder discovery = Discovery.newBuilder().setText(text);
+        GapMessage.Builder message = CoverageCodec.encodeGap(gap);
+        if (closure instanceof GapClosure.Finding finding) {
+            discovery.setFailedExperiment(SolverCodec.encodeExperiment(finding.experiment()));
+            message.setFailedFaults(finding.experiment().faults().toString());
+        } else if (closure instanceof GapClosure.FurtherTest test) {
+            message.setTestName(test.name());
+        } else {
+            message.setWaiverReason(((GapClosure.Waiver) closure).reason());
+        }
+        reportDiscovery(discovery.setGap(message));
+    }
+
+    @Override
+    public void addLimit(ScopeLimit limit) {
+        reportDiscovery(Discovery.newBuilder().setLimit(CoverageCodec.encodeLimit(limit)));
+    }
+
+    @Override
     public void restartSearch(String text, String reason) {
         reportDiscovery(Discovery.newBuilder().setText(text).setRestartReason(reason));
     }
@@ -95,10 +126,9 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     private synchronized void reportDiscovery(Discovery.Builder discovery) {
-        if (knownTexts.add(discovery.getText())) {
-            pendingByText.put(
-                    discovery.getText(),
-                    discovery.setTargetVersion(targetVersion).build());
+        DiscoveryKey key = DiscoveryKey.of(discovery);
+        if (knownKeys.add(key)) {
+            pendingByKey.put(key, discovery.setTargetVersion(targetVersion).build());
             reporter.accept(listPendingDiscoveries());
         }
     }
