@@ -33,6 +33,8 @@ final class TraceDrafter {
         "db.type",
         "db.query.text",
         "db.statement",
+        "db.namespace",
+        "db.name",
         "db.instance",
         "sql.query",
         "jdbc.query",
@@ -216,9 +218,10 @@ final class TraceDrafter {
     }
 
     private static Draft.Request createRequest(TraceSpan entry, ServiceNames names) {
-        Optional<String> grpcPath = entry.findTag("rpc.system").equals("grpc")
-                ? UrlPaths.findPath("/" + entry.findTag("rpc.service") + "/" + entry.findTag("rpc.method"))
-                : Optional.empty();
+        Optional<String> grpcPath =
+                entry.findTag("rpc.system.name", "rpc.system").equals("grpc")
+                        ? UrlPaths.findPath("/" + entry.findRpcMethod())
+                        : Optional.empty();
         if (grpcPath.isPresent()) {
             return new Draft.Request(
                     names.getName(entry.service()),
