@@ -1,0 +1,98 @@
+# Evidence from which each endpoint is learned once
+
+This entry fixes the format. ldfi does not read these fields yet: they enter docs/targets.md and the schema with the search that uses them.
+
+## The problem
+
+On a target that only injects faults, the time of a campaign is set by the runs that show every rule. A rule is keyed by its handler's `input`, and holds
+the `instance` of each attempt. Routing depends on the call path and the seed, so targets report the call path as `input`, and each seed has its own
+lineage. playback.yaml therefore has 2,724 handlers to learn for 180 endpoints. A span that holds all attempts of a call also has the product of their
+histories.
+
+An earlier profile, not repeated here, took the 2,065 runs of one campaign on playback.yaml, and counted a greedy cover of the histories in them:
+
+| key of a history | runs |
+| --- | --- |
+| Call path, with all attempts in one span | 1,520 |
+| Call path, each attempt apart | 856 |
+| Endpoint | 686 |
+| Endpoint, each attempt apart | 377 |
+
+## The format
+
+Every present field keeps its meaning, so a target that adds nothing gets the same answer, and stored evidence digests stay valid.
+
+```json
+{"id": 7, "outcome": "pass", "structured": true,
+ "promises": {"endpoint_behavior": true, "independent_attempts": true},
+ "digests": {"client": "41c0", "services": {"shop": "9f2e", "bank": "07ab"}},
+ "spans": [
+  {"kind": "rpc", "name": "pay@1", "endpoint": "bank.pay", "payload": "", "input": "checkout/pay", "instance": "bank.1"}]}
+```
+
+### `endpoint_behavior`
+
+An `rpc` span's `payload` is a digest of that part of its `input` which decides anything but routing. The fields of an attempt are then of two kinds:
+
+| | fields | determined by |
+| --- | --- | --- |
+| **rule** | name, stage, offset, group, `endpoint`, `payload`, `timeout_ms`, `latency_ms`, and the callee's service | The caller's service, `endpoint` and `payload`, and the results of the earlier children |
+| **route** | `instance` with its zone and host, and `input` | The seed, the caller's service, `endpoint` and `input`, and the attempt's name |
+
+- All other spans belong to the rule. So seeds, flows and call paths share rules, and only routes are learned for each.
+- A handler without `payload` has the rule of its `input` and seed, as now. One unusual service thus costs only its own rules.
+- The root's `input` names the flow, and is the key of the root's rule and routes.
+- A target that routes by the caller's zone, or by the number of the enclosing attempt, puts that into `input`.
+- A target cannot make the promise if a retry's instance depends on why the earlier attempt failed, or if a caller's counter keys name the instance that it chose.
+- A route that no run has shown is a hypothesis. It is never guessed. A set needs it only if one of its faults selects by instance, zone or host.
+- Shared rules can form a cycle, so the depth is no longer in a rule's key. The compiler unfolds rules along routes, which are finite.
+
+### `independent_attempts`
+
+A child named `NAME@N`, of any kind and alone in its stage, is attempt N of `NAME`. The promise is: once a span has started `NAME@(N+1)`, nothing that it
+does depends on the results from `NAME@N` up to that start. Those results may still decide whether and when the retry starts.
+
+The state that awaits `NAME@(N+1)` is therefore keyed by the state that awaited `NAME@N`, and by the retry's own rule fields without its offset. The
+offset belongs to the edge. A rule becomes a directed acyclic graph, whose size is the sum of the attempts' histories. A policy such as "at most one retry
+after a timeout" breaks the promise; such a target nests its attempts, and reports what it remembers as the nested span's result.
+
+### `digests`
+
+Each value covers the code, libraries, configuration and data of one service, or of the client. The configuration includes its replicas, their placement
+and the latency of its network. The first answer of each process has the field, and a campaign pins it like `version`. With a baseline, a rule counts as
+evidence if the digest of its service is unchanged, and a route if those of the caller and the callee are. All else is only a guess for planning.
+
+### Checks
+
+Each rule and route is a key with one value, so a second value is a contract violation, as now. An audit compares whole runs with their derivation.
+It should prefer sets that use a rule under an `input`, seed or history in which no run has shown it, since only those test the new promises.
+
+## Options for routes
+
+| option | cost | decision |
+| --- | --- | --- |
+| Observe each route | The runs in the table below, for each seed | **Chosen.** It needs no description of the load balancer. |
+| The target declares its hash function | No runs | It fits only the emulator, and is one more promise that can be false. |
+| Each attempt lists the instances of its retries | Not measured | It does not cover fallbacks or the calls below them, so routes would still be hypotheses. |
+| ldfi asks the target for a route | Not measured | That is a probe, which the user's target does not offer. |
+| `input` becomes the payload, and a new field holds the routing key | As the first | It changes stored evidence digests and the `callee` of probes. |
+
+`benchmarks/run RouteCoverage MESH...` packs dropped requests greedily, over all requests of a mesh, until no further drop shows a new route. The
+architectures are from an independent generator, with its seed 7.
+
+| mesh | endpoints | inputs | routes | runs |
+| --- | --- | --- | --- | --- |
+| playback | 180 | 2,724 | 4,725 | 14 |
+| grpc-scatter | 190 | 2,743 | 6,491 | 17 |
+| hystrix-cached | 192 | 5,996 | 7,076 | 32 |
+| istio-layered | 186 | 2,758 | 6,804 | 45 |
+| first-night-monolith | 211 | 5,050 | 6,576 | 41 |
+| first-night-saga | 201 | 2,883 | 6,307 | 40 |
+| first-night-dubbo | 186 | 3,100 | 7,566 | 47 |
+| finagle-hydration | 177 | 10,372 | 12,274 | 47 |
+
+The counts are deterministic. They leave out routes that only a crash or several drops together reach, and the planner knows every rule. So they estimate
+the cost of a further seed, and are no bound. In a cold campaign the same runs also show rules.
+
+`EndpointBehaviorTest` checks on 100 random meshes, across three seeds, that the emulator's traces give each of these keys one value. With the instance in
+the rule, they contradict each other.
