@@ -29,11 +29,6 @@
       <version>3.5.1</version>
     </dependency>
     <dependency>
-      <groupId>io.opentelemetry.proto</groupId>
-      <artifactId>opentelemetry-proto</artifactId>
-      <version>1.11.0-alpha</version>
-    </dependency>
-    <dependency>
       <groupId>org.ldfi</groupId>
       <artifactId>ldfi-core</artifactId>
       <version>${project.version}</version>

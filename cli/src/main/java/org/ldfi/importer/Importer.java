@@ -1,32 +1,19 @@
 package org.ldfi.importer;
 
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.ldfi.meshfile.TextFile;
 import org.ldfi.meshfile.YamlNode;
 import org.ldfi.meshfile.YamlTreeBuilder;
 import org.ldfi.model.InputException;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Recognises the format of a file by its content, and drafts a services file from it. */
 public final class Importer {
     static final String EXPECTED_FORMATS = "expected a Docker Compose file, or traces in OTLP, Jaeger or Zipkin JSON";
-
-    /** Bounds the memory for a file of tiny values. Real traces without whitespace reach it at about 30 MiB. */
-    private static final long MAX_TOKEN_COUNT = 4_000_000;
 
     /** The tags with which an override file removes definitions. The tree of a YAML file does not keep tags. */
     private static final Pattern REMOVAL_TAG = Pattern.compile(": +!(reset|override)\\b");
@@ -48,15 +35,27 @@ public final class Importer {
      * @throws InputException if {@code source} is unreadable, malformed or of another format
      */
     public static Result importFile(Path source, Path output, Map<String, String> environment) {
-        String text = TextFile.read(source);
+        String sourceName = source.toString();
+        try (TraceGrouper traces = new TraceGrouper(TraceGrouper.DEFAULT_BUFFER_SPAN_COUNT)) {
+            if (!TraceFiles.canStream(source) || !TraceFiles.readSpans(source, traces::addSpan)) {
+                // A pipe can be read only once, so its text must serve both formats.
+                String text = TextFile.read(source);
+                if (!TraceFiles.startsWithJson(text)
+                        || !TraceParser.readSpans(
+                                new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
+                                sourceName,
+                                traces::addSpan)) {
+                    return importComposeFile(text, source, output, environment);
+                }
+            }
+            return DraftWriter.writeDraft(
+                    TraceDrafter.createDraft(traces, sourceName), "the traces in " + source.getFileName());
+        }
+    }
+
+    private static Result importComposeFile(String text, Path source, Path output, Map<String, String> environment) {
         String sourceName = source.toString();
         String fileName = String.valueOf(source.getFileName());
-        if (Stream.of("{", "[", "//").anyMatch(text.stripLeading()::startsWith)) {
-            List<TraceSpan> spans = new ArrayList<>();
-            if (readSpans(text, sourceName, spans)) {
-                return DraftWriter.writeDraft(TraceDrafter.createDraft(spans, sourceName), "the traces in " + fileName);
-            }
-        }
         ComposeCommands commands = new ComposeCommands(source, output);
         YamlNode root = YamlTreeBuilder.parse(text, sourceName);
         String overrideText = commands.findUserOverride().map(TextFile::read).orElse("");
@@ -72,37 +71,5 @@ public final class Importer {
                 ComposeDrafter.createDraft(
                         composeFile, commands, REMOVAL_TAG.matcher(overrideText).find()),
                 fileName);
-    }
-
-    /** Adds the spans of each JSON value in {@code text}. Returns false if the text is a Compose file in JSON instead. */
-    private static boolean readSpans(String text, String sourceName, List<TraceSpan> spans) {
-        ObjectReader reader = new JsonMapper(JsonFactory.builder()
-                        .streamReadConstraints(StreamReadConstraints.builder()
-                                .maxTokenCount(MAX_TOKEN_COUNT)
-                                .build())
-                        .build())
-                .reader()
-                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-        try (JsonParser parser = reader.createParser(text)) {
-            // Stepping into arrays covers a list of spans and a list of traces, and keeps one element in memory.
-            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-                if (token == JsonToken.START_ARRAY || token == JsonToken.END_ARRAY) {
-                    continue;
-                }
-                String location =
-                        sourceName + ":" + parser.currentTokenLocation().getLineNr();
-                JsonNode value = reader.readTree(parser);
-                if (value.path("services").isObject()) {
-                    return false;
-                }
-                spans.addAll(TraceReader.readSpans(value, location));
-            }
-            return true;
-        } catch (StreamConstraintsException e) {
-            throw new InputException(sourceName + ": the JSON exceeds a limit: " + e.getOriginalMessage(), e);
-        } catch (JacksonException e) {
-            int line = e.getLocation() == null ? 1 : Math.max(1, e.getLocation().getLineNr());
-            throw new InputException(sourceName + ":" + line + ": malformed JSON: " + e.getOriginalMessage(), e);
-        }
     }
 }

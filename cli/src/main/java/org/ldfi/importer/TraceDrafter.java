@@ -1,11 +1,8 @@
 package org.ldfi.importer;
 
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.importer.TraceSpan.Kind;
 import org.ldfi.model.InputException;
 
@@ -64,32 +62,28 @@ final class TraceDrafter {
     /** The name of each peer whose host cannot be told from its credentials. */
     private final Map<String, String> unknownPeerNames = new TreeMap<>();
 
+    private @Nullable TraceTree largestTrace;
+    private long traceCount;
+    private long spanCount;
+    private long unnamedCount;
+
     private TraceDrafter() {}
 
-    static Draft createDraft(List<TraceSpan> spans, String sourceName) {
-        List<TraceTree> traces = spans.stream()
-                .filter(TraceSpan::hasServiceName)
-                .collect(groupingBy(TraceSpan::traceId, TreeMap::new, toList()))
-                .values()
-                .stream()
-                .map(TraceTree::new)
-                .toList();
-        // The most frequent request is often a health check, so the largest trace decides.
-        TraceSpan entry = traces.stream()
-                .max(Comparator.comparingInt(trace -> trace.getSpans().size()))
-                .orElseThrow(() -> new InputException(sourceName
-                        + ": the file has no span with a service name; in OpenTelemetry, OTEL_SERVICE_NAME sets it"))
-                .findEntry();
+    static Draft createDraft(TraceGrouper traces, String sourceName) {
         TraceDrafter drafter = new TraceDrafter();
-        traces.forEach(trace -> trace.getSpans().forEach(span -> drafter.addSpan(span, trace)));
+        traces.forEachTrace(drafter::addTrace);
+        if (drafter.largestTrace == null) {
+            throw new InputException(sourceName
+                    + ": the file has no span with a service name; in OpenTelemetry, OTEL_SERVICE_NAME sets it");
+        }
+        // The most frequent request is often a health check, so the largest trace decides.
+        TraceSpan entry = drafter.largestTrace.findEntry();
         drafter.getService(entry.service()).isCalled = true;
         ServiceNames names = new ServiceNames(drafter.services.keySet(), sourceName);
         List<String> tasks = new ArrayList<>();
-        long unnamedCount =
-                spans.stream().filter(span -> !span.hasServiceName()).count();
-        if (unnamedCount > 0) {
-            tasks.add("Add the services that are missing because their spans have no service name: " + unnamedCount
-                    + " of " + spans.size() + " spans.");
+        if (drafter.unnamedCount > 0) {
+            tasks.add("Add the services that are missing because their spans have no service name: "
+                    + drafter.unnamedCount + " of " + drafter.spanCount + " spans.");
         }
         tasks.add("Give each service either 'start: COMMAND', which must listen on $PORT, or"
                 + " 'instances: [{listen: PROXY_PORT, upstream: PORT}]' if something else starts it.");
@@ -99,10 +93,26 @@ final class TraceDrafter {
                         .map(service -> drafter.createService(service.getKey(), service.getValue(), names))
                         .toList(),
                 createRequest(entry, names),
-                List.of("Traces: " + traces.size() + "; spans: " + spans.size()
+                List.of("Traces: " + drafter.traceCount + "; spans: " + drafter.spanCount
                         + ". A service that only a retry or a fallback calls may be missing from them."),
                 tasks,
                 Map.of());
+    }
+
+    private void addTrace(List<TraceSpan> spans) {
+        List<TraceSpan> namedSpans =
+                spans.stream().filter(TraceSpan::hasServiceName).toList();
+        spanCount += spans.size();
+        unnamedCount += spans.size() - namedSpans.size();
+        if (namedSpans.isEmpty()) {
+            return;
+        }
+        traceCount++;
+        TraceTree trace = new TraceTree(namedSpans);
+        if (largestTrace == null || namedSpans.size() > largestTrace.getSpans().size()) {
+            largestTrace = trace;
+        }
+        namedSpans.forEach(span -> addSpan(span, trace));
     }
 
     private Observed getService(String name) {

@@ -2,13 +2,7 @@ package org.ldfi.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.util.JsonFormat;
-import io.opentelemetry.proto.common.v1.KeyValue;
-import io.opentelemetry.proto.trace.v1.ResourceSpans;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -20,39 +14,28 @@ import org.apache.commons.lang3.StringUtils;
 import org.ldfi.importer.TraceSpan.Kind;
 import org.ldfi.model.InputException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.MissingNode;
 import zipkin2.Endpoint;
 import zipkin2.Span;
 import zipkin2.codec.SpanBytesDecoder;
 
-/** Decodes one JSON object of a trace file. OTLP and Zipkin have libraries; the JSON of Jaeger's query API has none. */
+/** Decodes one JSON object of a trace file. */
 final class TraceReader {
     private static final int MAX_MESSAGE_LENGTH = 200;
     private static final String[] INSTANCE_KEYS = {"service.instance.id", "k8s.pod.name", "host.name", "hostname", "ip"
+    };
+
+    /** Before OTLP 0.15, and so in the responses of Tempo 1, {@code scopeSpans} had another name. */
+    private static final String[] SCOPE_KEYS = {
+        "scopeSpans", "scope_spans", "instrumentationLibrarySpans", "instrumentation_library_spans"
     };
 
     private TraceReader() {}
 
     /** @param location the file and line, for error messages */
     static List<TraceSpan> readSpans(JsonNode value, String location) {
-        // Jaeger's v3 API and Tempo wrap OTLP in these keys.
-        for (String pointer : List.of(
-                "/resourceSpans", "/resource_spans", "/result/resourceSpans", "/trace/resourceSpans", "/batches")) {
-            if (value.at(pointer).isArray()) {
-                return value.at(pointer)
-                        .valueStream()
-                        .flatMap(resource -> readOtlp(resource, location).stream())
-                        .toList();
-            }
-        }
-        if (value.path("data").isArray()) {
-            return value.path("data")
-                    .valueStream()
-                    .flatMap(trace -> readJaeger(trace, location).stream())
-                    .toList();
-        }
-        if (value.has("spans") || value.path("data").has("spans")) {
-            return readJaeger(value.has("spans") ? value : value.path("data"), location);
+        if (value.has("spans")) {
+            return readJaeger(value, location);
         }
         if (value.has("traceId")) {
             return readZipkin(value, location);
@@ -61,59 +44,75 @@ final class TraceReader {
             // The collector's file exporter can write all three signals to one file.
             return List.of();
         }
-        throw new InputException(location + ": unknown format; " + Importer.EXPECTED_FORMATS);
+        throw createUnknownFormatError(location);
     }
 
-    private static List<TraceSpan> readOtlp(JsonNode json, String location) {
-        ResourceSpans.Builder resourceSpans = ResourceSpans.newBuilder();
-        try {
-            JsonFormat.parser()
-                    .ignoringUnknownFields()
-                    .merge(renameScopeSpans(json).toString(), resourceSpans);
-        } catch (InvalidProtocolBufferException e) {
-            throw createError(location, "OTLP", e);
+    static InputException createUnknownFormatError(String location) {
+        return new InputException(location + ": unknown format; " + Importer.EXPECTED_FORMATS);
+    }
+
+    static List<TraceSpan> readOtlp(JsonNode json, String location) {
+        if (!json.isObject()) {
+            throw new InputException(location + ": malformed OTLP JSON: 'resourceSpans' must be a list of objects");
         }
-        Map<String, String> resource =
-                convertAttributes(resourceSpans.getResource().getAttributesList());
-        return resourceSpans.getScopeSpansList().stream()
-                .flatMap(scope -> scope.getSpansList().stream())
-                .map(span -> new TraceSpan(
-                        formatOtlpId(span.getTraceId()),
-                        formatOtlpId(span.getSpanId()),
-                        formatOtlpId(span.getParentSpanId()),
-                        Kind.fromName(span.getKind().name().replace("SPAN_KIND_", "")),
-                        TraceSpan.findValue(resource, "service.name"),
-                        TraceSpan.findValue(resource, INSTANCE_KEYS),
-                        convertAttributes(span.getAttributesList())))
-                .toList();
-    }
-
-    /** Before OTLP 0.15, and so in the responses of Tempo 1, {@code scopeSpans} had another name. */
-    private static JsonNode renameScopeSpans(JsonNode resourceSpans) {
-        for (String oldName : List.of("instrumentationLibrarySpans", "instrumentation_library_spans")) {
-            if (resourceSpans instanceof ObjectNode object
-                    && object.has(oldName)
-                    && !object.has("scopeSpans")
-                    && !object.has("scope_spans")) {
-                object.set("scopeSpans", object.remove(oldName));
+        Map<String, String> resource = convertAttributes(json.path("resource"), location);
+        String service = TraceSpan.findValue(resource, "service.name");
+        String instance = TraceSpan.findValue(resource, INSTANCE_KEYS);
+        List<TraceSpan> spans = new ArrayList<>();
+        for (JsonNode scope : getOtlpList(json, location, SCOPE_KEYS)) {
+            for (JsonNode span : getOtlpList(scope, location, "spans")) {
+                String kind = span.path("kind").asString("");
+                spans.add(new TraceSpan(
+                        readOtlpId(span, "traceId", "trace_id"),
+                        readOtlpId(span, "spanId", "span_id"),
+                        readOtlpId(span, "parentSpanId", "parent_span_id"),
+                        switch (kind) {
+                            case "2", "SPAN_KIND_SERVER" -> Kind.SERVER;
+                            case "3", "SPAN_KIND_CLIENT" -> Kind.CLIENT;
+                            case "4", "SPAN_KIND_PRODUCER" -> Kind.PRODUCER;
+                            case "5", "SPAN_KIND_CONSUMER" -> Kind.CONSUMER;
+                            default -> Kind.INTERNAL;
+                        },
+                        service,
+                        instance,
+                        convertAttributes(span, location)));
             }
         }
-        return resourceSpans;
+        return spans;
     }
 
-    /** OTLP writes ids as case-insensitive hexadecimal, which Protobuf's parser takes for Base64. This undoes that. */
-    private static String formatOtlpId(ByteString id) {
-        return Base64.getEncoder().encodeToString(id.toByteArray()).toLowerCase(Locale.ROOT);
+    private static JsonNode getOtlpList(JsonNode owner, String location, String... keys) {
+        for (String key : keys) {
+            JsonNode list = owner.path(key);
+            if (owner.hasNonNull(key)) {
+                if (!list.isArray() || !list.valueStream().allMatch(JsonNode::isObject)) {
+                    throw new InputException(
+                            location + ": malformed OTLP JSON: '" + key + "' must be a list of objects");
+                }
+                return list;
+            }
+        }
+        return MissingNode.getInstance();
     }
 
-    private static Map<String, String> convertAttributes(List<KeyValue> attributes) {
+    /** OTLP writes ids as case-insensitive hexadecimal. */
+    private static String readOtlpId(JsonNode span, String key, String protobufKey) {
+        return span.path(span.has(key) ? key : protobufKey).asString("").toLowerCase(Locale.ROOT);
+    }
+
+    private static Map<String, String> convertAttributes(JsonNode owner, String location) {
         Map<String, String> tags = new HashMap<>();
-        attributes.forEach(
-                attribute -> tags.put(attribute.getKey(), attribute.getValue().getStringValue()));
+        for (JsonNode attribute : getOtlpList(owner, location, "attributes")) {
+            JsonNode value = attribute.path("value");
+            tags.put(
+                    attribute.path("key").asString(""),
+                    value.path(value.has("stringValue") ? "stringValue" : "string_value")
+                            .asString(""));
+        }
         return tags;
     }
 
-    private static List<TraceSpan> readJaeger(JsonNode trace, String location) {
+    static List<TraceSpan> readJaeger(JsonNode trace, String location) {
         IdentityHashMap<JsonNode, String> instancesByProcess = new IdentityHashMap<>();
         List<TraceSpan> spans = new ArrayList<>();
         for (JsonNode span : trace.path("spans")) {

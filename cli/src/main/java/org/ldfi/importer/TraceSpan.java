@@ -36,11 +36,13 @@ record TraceSpan(
 
     /** Returns the first non-empty value of {@code keys}, or the empty string. */
     static String findValue(Map<String, String> tags, String... keys) {
-        return Arrays.stream(keys)
-                .map(key -> tags.getOrDefault(key, ""))
-                .filter(value -> !value.isEmpty())
-                .findFirst()
-                .orElse("");
+        for (String key : keys) {
+            String value = tags.getOrDefault(key, "");
+            if (!value.isEmpty()) {
+                return value;
+            }
+        }
+        return "";
     }
 
     String findTag(String... keys) {

@@ -314,7 +314,7 @@ class ImporterTest {
         assertThatThrownBy(
                         () -> importText("x: &a {expose: [" + "80, ".repeat(500) + "]}\nservices: {" + aliases + "}"))
                 .hasMessageContaining("limit of 200000 values");
-        assertThatThrownBy(() -> importText("[" + "[],".repeat(2_000_000) + "[]]"))
+        assertThatThrownBy(() -> importText("{\"spans\": [" + "[],".repeat(2_000_000) + "[]]}"))
                 .hasMessageContaining("exceeds a limit");
     }
 

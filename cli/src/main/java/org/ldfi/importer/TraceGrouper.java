@@ -1,0 +1,171 @@
+package org.ldfi.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.InputException;
+
+/**
+ * Groups spans that arrive in any order by trace. A full buffer is partitioned by a hash of the trace id and appended
+ * to a temporary file, so the heap holds only the buffer or one partition.
+ */
+final class TraceGrouper implements AutoCloseable {
+    static final int DEFAULT_BUFFER_SPAN_COUNT = 50_000;
+    private static final int PARTITION_COUNT = 509;
+
+    private record Block(long offset, int length) {}
+
+    private final int bufferSpanCount;
+    private final List<TraceSpan> buffer = new ArrayList<>();
+    private final Map<Integer, List<Block>> blocksByPartition = new TreeMap<>();
+    private @Nullable FileChannel file;
+
+    TraceGrouper(int bufferSpanCount) {
+        this.bufferSpanCount = bufferSpanCount;
+    }
+
+    void addSpan(TraceSpan span) {
+        buffer.add(span);
+        if (buffer.size() >= bufferSpanCount) {
+            flushBuffer();
+        }
+    }
+
+    /** Passes the spans of each trace to {@code consumer}, in the order in which they were added. */
+    void forEachTrace(Consumer<List<TraceSpan>> consumer) {
+        FileChannel channel = file;
+        if (channel == null) {
+            groupSpans(buffer, consumer);
+            return;
+        }
+        flushBuffer();
+        blocksByPartition.values().forEach(blocks -> groupSpans(readBlocks(channel, blocks), consumer));
+    }
+
+    private static void groupSpans(List<TraceSpan> spans, Consumer<List<TraceSpan>> consumer) {
+        spans.stream()
+                .collect(groupingBy(TraceSpan::traceId, TreeMap::new, toList()))
+                .values()
+                .forEach(consumer);
+    }
+
+    private void flushBuffer() {
+        Map<Integer, List<TraceSpan>> partitions = buffer.stream()
+                .collect(groupingBy(span -> Math.floorMod(span.traceId().hashCode(), PARTITION_COUNT)));
+        try {
+            if (file == null) {
+                file = FileChannel.open(Files.createTempFile("ldfi-spans", null), READ, WRITE, DELETE_ON_CLOSE);
+            }
+            for (Map.Entry<Integer, List<TraceSpan>> partition : partitions.entrySet()) {
+                byte[] bytes = encodeSpans(partition.getValue());
+                blocksByPartition
+                        .computeIfAbsent(partition.getKey(), key -> new ArrayList<>())
+                        .add(new Block(file.position(), bytes.length));
+                Channels.newOutputStream(file).write(bytes);
+            }
+        } catch (IOException e) {
+            throw createError(e);
+        }
+        buffer.clear();
+    }
+
+    private static byte[] encodeSpans(List<TraceSpan> spans) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        DataOutputStream output = new DataOutputStream(bytes);
+        for (TraceSpan span : spans) {
+            output.writeInt(span.tags().size());
+            for (Map.Entry<String, String> tag : span.tags().entrySet()) {
+                writeStrings(output, tag.getKey(), tag.getValue());
+            }
+            writeStrings(
+                    output,
+                    span.traceId(),
+                    span.id(),
+                    span.parentId(),
+                    span.kind().name(),
+                    span.service(),
+                    span.instance());
+        }
+        return bytes.toByteArray();
+    }
+
+    private static void writeStrings(DataOutputStream output, String... values) throws IOException {
+        for (String value : values) {
+            byte[] bytes = value.getBytes(UTF_8);
+            output.writeInt(bytes.length);
+            output.write(bytes);
+        }
+    }
+
+    private static List<TraceSpan> readBlocks(FileChannel channel, List<Block> blocks) {
+        List<TraceSpan> spans = new ArrayList<>();
+        try {
+            for (Block block : blocks) {
+                ByteBuffer input = ByteBuffer.wrap(Channels.newInputStream(channel.position(block.offset()))
+                        .readNBytes(block.length()));
+                while (input.hasRemaining()) {
+                    spans.add(decodeSpan(input));
+                }
+            }
+        } catch (IOException e) {
+            throw createError(e);
+        }
+        return spans;
+    }
+
+    private static TraceSpan decodeSpan(ByteBuffer input) {
+        Map<String, String> tags = new HashMap<>();
+        for (int tagCount = input.getInt(); tagCount > 0; tagCount--) {
+            tags.put(readString(input), readString(input));
+        }
+        return new TraceSpan(
+                readString(input),
+                readString(input),
+                readString(input),
+                TraceSpan.Kind.valueOf(readString(input)),
+                readString(input),
+                readString(input),
+                tags);
+    }
+
+    private static String readString(ByteBuffer input) {
+        byte[] bytes = new byte[input.getInt()];
+        input.get(bytes);
+        return new String(bytes, UTF_8);
+    }
+
+    private static InputException createError(IOException cause) {
+        return new InputException(
+                "cannot store the spans in a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + cause,
+                cause);
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            throw createError(e);
+        }
+    }
+}
