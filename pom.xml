@@ -145,6 +145,7 @@
           <forkCount>0.5C</forkCount>
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <excludedEnvironmentVariables>CI</excludedEnvironmentVariables>
           <argLine>-Xmx3g</argLine>
           <systemPropertyVariables>
             <!-- Simulated workers warn of every injected fault. -->
@@ -157,6 +158,7 @@
         <version>3.5.2</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <excludedEnvironmentVariables>CI</excludedEnvironmentVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -1,5 +1,6 @@
 # A nightly campaign. Copy this file to .github/workflows/ in a repository that holds your services with their
 # services.yaml, and the unpacked release archive as tools/ldfi. Install what their start commands need before the campaign.
+# To accept a finding, run `ldfi accept`, commit both files that it writes, and add --accepted FILE to the campaign.
 name: fault-injection
 
 on:

@@ -5,6 +5,7 @@ import org.ldfi.cli.cluster.ClusterCommand;
 import org.ldfi.cli.cluster.CoordinatorCommand;
 import org.ldfi.cli.cluster.WorkerCommand;
 import org.ldfi.cli.mesh.MeshCommand;
+import org.ldfi.cli.report.AcceptCommand;
 import org.ldfi.cli.report.CompareCommand;
 import org.ldfi.cli.report.ReportCommand;
 import org.ldfi.cli.report.ShowCommand;
@@ -34,6 +35,7 @@ final class LdfiCommand {
             ShowCommand.class,
             ReplayCommand.class,
             CompareCommand.class,
+            AcceptCommand.class,
             ReportCommand.class,
             InjectCommand.class,
             FaultSetsCommand.class,

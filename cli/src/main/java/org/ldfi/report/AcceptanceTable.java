@@ -22,7 +22,7 @@ import org.ldfi.report.problem.ProblemGroups;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.trace.CallSite;
 
-/** Matches the entries of the accepted-findings file with a campaign's findings. */
+/** Selects, by ids, each finding's entry in the accepted-findings file. {@link PinnedAcceptances} checks what the entry covers. */
 final class AcceptanceTable {
     private final Map<String, Acceptance> acceptancesByFindingId = new HashMap<>();
     /** The entries that name a former id which other defects may share. They accept nothing, and must be renewed. */
@@ -105,7 +105,7 @@ final class AcceptanceTable {
     }
 
     /** An entry for the failure of the request covers such a finding only if the counter's finding is accepted too. */
-    private static boolean hasTwoDefects(FindingRecord finding) {
+    static boolean hasTwoDefects(FindingRecord finding) {
         return ExceededMaximum.findCounter(finding.cause().mechanism()).isPresent();
     }
 

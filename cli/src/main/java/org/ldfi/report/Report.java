@@ -2,6 +2,7 @@ package org.ldfi.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.ldfi.report.store.StopReason;
 import org.ldfi.report.store.Verdict;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultText;
+import org.ldfi.report.text.ResultWarnings;
 
 /**
  * Everything that the HTML, Markdown and JUnit files say about one campaign.
@@ -45,6 +47,9 @@ public record Report(
         Acceptance acceptance();
 
         boolean accepted();
+
+        /** Returns how the finding exceeds what its entry covers, and the remedy; otherwise the empty string. */
+        String excess();
     }
 
     /**
@@ -62,6 +67,7 @@ public record Report(
             Comparison.@Nullable Change change,
             @Nullable Acceptance acceptance,
             boolean accepted,
+            String excess,
             Diagnosis diagnosis,
             SortedMap<Integer, Long> setCountsBySize,
             List<FaultSet> sampleSets)
@@ -77,7 +83,8 @@ public record Report(
             String replay,
             List<String> problemIds,
             @Nullable Acceptance acceptance,
-            boolean accepted)
+            boolean accepted,
+            String excess)
             implements Item {
         @Override
         public FindingRecord finding() {
@@ -100,6 +107,22 @@ public record Report(
                         entry.finding().id().equals(problem.findingIds().get(0)))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Returns the limit that accepted findings put on the verdict, if there are any. */
+    public Optional<String> findAcceptanceLimit() {
+        return listItems().stream()
+                .filter(Item::accepted)
+                .findAny()
+                .map(
+                        item ->
+                                "An accepted failure can hide another defect: its fault sets got no further checks, and their supersets were not tested.");
+    }
+
+    /** Returns the warnings of the result, and the limit of its accepted findings. */
+    public List<String> listWarnings() {
+        return Stream.concat(ResultWarnings.listWarnings(result).stream(), findAcceptanceLimit().stream())
+                .toList();
     }
 
     /** Returns whether the search reached its end, so that the campaign has no findings but the listed ones. */

@@ -14,13 +14,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.compare.CampaignProfiles;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.Comparison.Change;
+import org.ldfi.report.compare.ProfileComparer;
+import org.ldfi.report.compare.StoredAcceptances;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.CallGraph;
@@ -36,7 +40,7 @@ import org.ldfi.report.trace.CallSite;
 import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 
-/** Assembles a {@link Report} from an output directory, and stores there what it learns from traces. */
+/** Assembles a {@link Report} from an output directory, and stores there its diagnoses, comparison and pins. */
 public final class ReportBuilder {
     private static final int MAX_SAMPLE_SET_COUNT = 12;
     private static final Diagnosis NO_DIAGNOSIS =
@@ -59,13 +63,23 @@ public final class ReportBuilder {
         }
     }
 
-    private final Map<String, Change> changesById = new HashMap<>();
-    private final List<Acceptance> acceptances;
-    private final @Nullable Comparison comparison;
+    private final Map<String, Change> changesById = new LinkedHashMap<>();
+    private final StoredAcceptances acceptances;
+    private final @Nullable CampaignDirectory baseline;
+    private @Nullable Comparison comparison;
     private final LocalDate today;
+    private final Map<String, PinnedAcceptances.Decision> decisionsById = new HashMap<>();
 
-    /** @param today the date, in UTC, against which acceptances expire */
-    public ReportBuilder(@Nullable Comparison comparison, List<Acceptance> acceptances, LocalDate today) {
+    /**
+     * @param baseline null if only its findings are known, from {@code comparison}
+     * @param today the date, in UTC, against which acceptances expire
+     */
+    public ReportBuilder(
+            @Nullable Comparison comparison,
+            @Nullable CampaignDirectory baseline,
+            StoredAcceptances acceptances,
+            LocalDate today) {
+        this.baseline = baseline;
         this.comparison = comparison;
         this.today = today;
         if (comparison != null) {
@@ -80,13 +94,9 @@ public final class ReportBuilder {
         CampaignResult result = directory.readResult();
         List<CallSite> modelCalls = source.modelCalls().get();
         ProblemGroups groups = new ProblemGroups(result.findings(), modelCalls);
-        AcceptanceTable accepted = new AcceptanceTable(acceptances, result.findings(), changesById, modelCalls, today);
-        List<FindingRecord> findings = result.findings().stream()
-                .sorted(Comparator.comparing(accepted::isAccepted)
-                        .thenComparing(finding -> !isNew(finding))
-                        .thenComparingInt(finding -> finding.faults().size())
-                        .thenComparingInt(finding -> -finding.affectedRequestCount()))
-                .toList();
+        AcceptanceTable accepted =
+                new AcceptanceTable(acceptances.accepted(), result.findings(), changesById, modelCalls, today);
+        List<FindingRecord> findings = sortFindings(result.findings(), accepted::isAccepted);
         FailingSetDiagram sets = directory.readFailingSets();
         Map<String, SetSummary> summariesById = new LinkedHashMap<>();
         findings.forEach(finding -> summariesById.put(finding.id(), new SetSummary(finding)));
@@ -97,22 +107,42 @@ public final class ReportBuilder {
         DiagnosisFile diagnoses = DiagnosisFileUpdater.updateFile(
                 directory, groups.sortByProblem(findings), source, scan.faultFreeExperiments());
         summarizing.join();
-        List<Report.Entry> entries = summariesById.values().stream()
-                .map(summary -> createEntry(summary, diagnoses, accepted, directory))
+        // Symptoms come from the diagnoses, so the statuses by id are final only now.
+        CampaignProfiles profiles = new CampaignProfiles(directory);
+        if (comparison != null && baseline != null) {
+            changesById.clear();
+            new ProfileComparer(baseline, profiles)
+                    .refineComparison(comparison)
+                    .changes()
+                    .forEach(change -> changesById.put(change.finding().id(), change));
+        }
+        PinnedAcceptances pinned = new PinnedAcceptances(acceptances, profiles, today);
+        decideAcceptances(pinned, accepted, findings);
+        List<Report.AbsentFinding> absentFindings = listAbsentFindings(directory, result, modelCalls, pinned);
+        new StoredAcceptances(acceptances.accepted(), pinned.getPins()).write(directory);
+        if (comparison != null) {
+            comparison = comparison.withChanges(changesById.values());
+            comparison.write(directory);
+        }
+        Predicate<FindingRecord> isAccepted = finding -> getDecision(finding).accepted();
+        findings = sortFindings(findings, isAccepted);
+        List<Report.Entry> entries = findings.stream()
+                .map(finding ->
+                        createEntry(Objects.requireNonNull(summariesById.get(finding.id())), diagnoses, directory))
                 .toList();
         CallGraph graph = new CallGraph(Stream.of(modelCalls, diagnoses.calls(), scan.realCalls())
                 .flatMap(Collection::stream)
                 .toList());
-        List<Report.AbsentFinding> absentFindings = listAbsentFindings(directory, result, modelCalls);
+
         List<Acceptance> unusedAcceptances = new ArrayList<>(accepted.getUnusedAcceptances());
-        absentFindings.forEach(absent -> unusedAcceptances.remove(absent.acceptance()));
+        decisionsById.values().forEach(decision -> unusedAcceptances.remove(decision.acceptance()));
         return new Report(
                 result,
                 groups.rankProblems(
                         findings,
                         sets,
                         result.scope().requestCount(),
-                        accepted::isAccepted,
+                        isAccepted,
                         finding -> diagnoses.findDiagnosis(finding).orElse(NO_DIAGNOSIS)),
                 entries,
                 comparison,
@@ -120,6 +150,42 @@ public final class ReportBuilder {
                 unusedAcceptances,
                 absentFindings,
                 InferredLineageText.describeServices(directory));
+    }
+
+    private List<FindingRecord> sortFindings(List<FindingRecord> findings, Predicate<FindingRecord> isAccepted) {
+        return findings.stream()
+                .sorted(Comparator.comparing(isAccepted::test)
+                        .thenComparing(finding -> !isNewOrWorse(finding))
+                        .thenComparingInt(finding -> finding.faults().size())
+                        .thenComparingInt(finding -> -finding.affectedRequestCount()))
+                .toList();
+    }
+
+    /** Decides the findings that have no decision yet. An ongoing finding that exceeds its pin is worse, also if the baseline's did. */
+    private void decideAcceptances(PinnedAcceptances pinned, AcceptanceTable table, List<FindingRecord> findings) {
+        pinned.addMissingPins(table, findings);
+        for (FindingRecord finding : findings) {
+            String excess = decisionsById
+                    .computeIfAbsent(finding.id(), id -> pinned.decideAcceptance(table, finding))
+                    .excess();
+            changesById.computeIfPresent(
+                    finding.id(),
+                    (id, change) -> change.status() == Comparison.Status.ONGOING && !excess.isEmpty()
+                            ? change.markWorse("its acceptance", excess)
+                            : change);
+        }
+    }
+
+    private PinnedAcceptances.Decision getDecision(FindingRecord finding) {
+        return decisionsById.getOrDefault(finding.id(), new PinnedAcceptances.Decision(null, false, ""));
+    }
+
+    private String describeExcess(FindingRecord finding, CampaignDirectory directory) {
+        PinnedAcceptances.Decision decision = getDecision(finding);
+        return decision.acceptance() == null || decision.excess().isEmpty()
+                ? ""
+                : decision.excess() + "; to accept that too, run 'ldfi accept " + Formats.quotePath(directory.getPath())
+                        + " " + decision.acceptance().id() + " --accepted FILE'";
     }
 
     private static ServiceMap buildMap(
@@ -143,13 +209,21 @@ public final class ReportBuilder {
     }
 
     private List<Report.AbsentFinding> listAbsentFindings(
-            CampaignDirectory directory, CampaignResult result, List<CallSite> modelCalls) {
-        List<Change> changes = comparison == null ? List.of() : comparison.changes();
+            CampaignDirectory directory, CampaignResult result, List<CallSite> modelCalls, PinnedAcceptances pinned) {
+        Collection<Change> changes = changesById.values();
         List<FindingRecord> openFindings = changes.stream()
                 .filter(Change::needsAcceptance)
                 .map(Change::finding)
                 .toList();
-        AcceptanceTable accepted = new AcceptanceTable(acceptances, openFindings, changesById, modelCalls, today);
+        AcceptanceTable accepted =
+                new AcceptanceTable(acceptances.accepted(), openFindings, changesById, modelCalls, today);
+        decideAcceptances(
+                pinned,
+                accepted,
+                changes.stream()
+                        .filter(change -> change.needsAcceptance() && isAcceptable(change))
+                        .map(Change::finding)
+                        .toList());
         ProblemGroups groups =
                 new ProblemGroups(changes.stream().map(Change::finding).toList(), modelCalls);
         Set<String> ids = result.findings().stream().map(FindingRecord::id).collect(Collectors.toSet());
@@ -163,8 +237,9 @@ public final class ReportBuilder {
                                         directory.getPath(), change.finding().id())
                                 : "",
                         groups.listProblemIds(change.finding()),
-                        isAcceptable(change) ? accepted.findAcceptance(change.finding()) : null,
-                        isAcceptable(change) && accepted.isAccepted(change.finding())))
+                        getDecision(change.finding()).acceptance(),
+                        getDecision(change.finding()).accepted(),
+                        describeExcess(change.finding(), directory)))
                 .toList();
     }
 
@@ -188,8 +263,7 @@ public final class ReportBuilder {
                         .addSample(set.faults()));
     }
 
-    private Report.Entry createEntry(
-            SetSummary summary, DiagnosisFile diagnosisFile, AcceptanceTable accepted, CampaignDirectory directory) {
+    private Report.Entry createEntry(SetSummary summary, DiagnosisFile diagnosisFile, CampaignDirectory directory) {
         FindingRecord finding = summary.finding;
         return new Report.Entry(
                 finding,
@@ -197,15 +271,17 @@ public final class ReportBuilder {
                 CauseSentence.describeCause(finding),
                 Formats.formatReplayCommand(directory.getPath(), finding.id()),
                 changesById.get(finding.id()),
-                accepted.findAcceptance(finding),
-                accepted.isAccepted(finding),
+                getDecision(finding).acceptance(),
+                getDecision(finding).accepted(),
+                describeExcess(finding, directory),
                 diagnosisFile.findDiagnosis(finding).orElse(NO_DIAGNOSIS),
                 summary.countsBySize,
                 List.copyOf(summary.smallestSets));
     }
 
-    private boolean isNew(FindingRecord finding) {
+    private boolean isNewOrWorse(FindingRecord finding) {
         Change change = changesById.get(finding.id());
-        return change != null && change.status() == Comparison.Status.NEW;
+        return change != null
+                && (change.status() == Comparison.Status.NEW || change.status() == Comparison.Status.WORSE);
     }
 }

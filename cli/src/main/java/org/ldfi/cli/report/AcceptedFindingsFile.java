@@ -1,8 +1,10 @@
 package org.ldfi.cli.report;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -11,10 +13,11 @@ import java.util.regex.Pattern;
 import org.ldfi.meshfile.TextFile;
 import org.ldfi.meshfile.YamlNode;
 import org.ldfi.meshfile.YamlTreeBuilder;
+import org.ldfi.model.InputException;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.problem.Problem;
 
-/** Reads the YAML or JSON file of accepted findings. */
+/** Reads and edits the YAML or JSON file of accepted findings. */
 final class AcceptedFindingsFile {
     private static final int FORMAT_VERSION = 1;
     private static final Pattern ID = Pattern.compile("([0-9a-f]{2}|" + Problem.ID_PREFIX + ")[0-9a-f]{10}");
@@ -22,7 +25,36 @@ final class AcceptedFindingsFile {
     private AcceptedFindingsFile() {}
 
     static List<Acceptance> read(Path file) {
-        YamlNode root = YamlTreeBuilder.parse(TextFile.read(file), file.toString());
+        return parseEntries(TextFile.read(file), file);
+    }
+
+    /** Returns the text of {@code file} with {@code acceptance} added or updated. Comments and the other entries stay as they are. */
+    static String formatWithEntry(Path file, Acceptance acceptance) {
+        String text = Files.exists(file) ? TextFile.read(file) : "version: " + FORMAT_VERSION + "\naccepted: []\n";
+        List<Acceptance> expected = new ArrayList<>(parseEntries(text, file));
+        int index = expected.stream().map(Acceptance::id).toList().indexOf(acceptance.id());
+        if (index < 0) {
+            expected.add(0, acceptance);
+        } else {
+            expected.set(index, acceptance);
+        }
+        String edited = new AcceptedFileEditor(text, acceptance).putEntry(index);
+        String message = file + ": cannot edit the entry " + acceptance.id()
+                + " in this layout; write it by hand, and repeat the command without --reason, --owner and --expires";
+        List<Acceptance> actual;
+        try {
+            actual = parseEntries(edited, file);
+        } catch (InputException e) {
+            throw new InputException(message, e);
+        }
+        if (!actual.equals(expected)) {
+            throw new InputException(message);
+        }
+        return edited;
+    }
+
+    private static List<Acceptance> parseEntries(String text, Path file) {
+        YamlNode root = YamlTreeBuilder.parse(text, file.toString());
         root.checkKeys("version", "accepted");
         root.getValue("version").asInteger(FORMAT_VERSION, FORMAT_VERSION);
         Map<String, Acceptance> acceptancesById = new LinkedHashMap<>();

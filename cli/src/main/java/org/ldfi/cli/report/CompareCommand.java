@@ -9,7 +9,9 @@ import org.ldfi.cli.LocalRerunner;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.report.Report;
 import org.ldfi.report.compare.CampaignComparer;
+import org.ldfi.report.compare.CampaignProfiles;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.ProfileComparer;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -21,11 +23,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "compare",
-        description = "Mark the findings of two campaigns as new, ongoing, resolved or unknown.",
+        description = "Mark the findings of two campaigns as new, worse, ongoing, resolved or unknown.",
         footer = {
             "",
             "A finding is resolved only if NEW has evidence that its fault set passes.",
-            "Exit code 1 means a new finding, and 3 that there is none but NEW is incomplete."
+            "Exit code 1 means a new or worse finding, and 3 that there is none but NEW is incomplete."
         })
 public final class CompareCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "OLD", description = "The earlier campaign's output directory.")
@@ -42,18 +44,21 @@ public final class CompareCommand extends Subcommand {
         CampaignDirectory baseline = CampaignDirectory.open(oldPath);
         CampaignDirectory current = CampaignDirectory.open(newPath);
         CampaignResult result = current.readResult();
-        Comparison comparison = DirectoryTraces.useSource(
+        Comparison comparisonById = DirectoryTraces.useSource(
                 current,
                 false,
                 source -> CampaignComparer.compareCampaigns(
                         baseline, current, new LocalRerunner(current, source, () -> Long.MAX_VALUE, getErr())));
+        Comparison comparison =
+                new ProfileComparer(baseline, new CampaignProfiles(current)).refineComparison(comparisonById);
         if (isJson) {
             getOut().println(StoreJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(comparison));
         } else {
             printComparison(comparison, getOut());
             getOut().println(Report.describeVerdict(result, comparison.changes()));
         }
-        if (!comparison.getChanges(Comparison.Status.NEW).isEmpty()) {
+        if (!comparison.getChanges(Comparison.Status.NEW).isEmpty()
+                || !comparison.getChanges(Comparison.Status.WORSE).isEmpty()) {
             return ExitCode.FINDINGS;
         }
         return result.stopReason() == StopReason.COMPLETE ? ExitCode.OK : ExitCode.INCOMPLETE;

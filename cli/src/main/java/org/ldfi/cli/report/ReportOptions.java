@@ -11,8 +11,11 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -21,11 +24,13 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.LocalRerunner;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
+import org.ldfi.report.PinnedAcceptances;
 import org.ldfi.report.Report;
 import org.ldfi.report.ReportBuilder;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.CampaignComparer;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.Pin;
 import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.compare.StoredAcceptances;
 import org.ldfi.report.compare.WarmStart;
@@ -53,7 +58,7 @@ public final class ReportOptions {
     @Option(
             names = "--baseline",
             paramLabel = "DIR",
-            description = "An earlier campaign's output directory. Marks findings as new, ongoing or resolved.")
+            description = "An earlier campaign's output directory. Marks findings as new, worse, ongoing or resolved.")
     private @Nullable Path baselinePath;
 
     @Option(
@@ -62,12 +67,17 @@ public final class ReportOptions {
             description = "Known findings that do not fail the build, each with a reason, an owner and an expiry date.")
     private @Nullable Path acceptedFile;
 
+    @Option(names = "--ci", hidden = true, defaultValue = "${env:CI}")
+    private @Nullable String ciVariable;
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
     private LongSupplier remainingMs = () -> Long.MAX_VALUE;
     private final TraceRecorder recorder = new TraceRecorder();
     private List<Acceptance> givenAcceptances = List.of();
+    private Map<String, Pin> lockedPins = Map.of();
+    private final Map<String, Pin> baselinePins = new TreeMap<>();
     private @Nullable Comparison pendingComparison;
     private @Nullable TargetFactory attachedFactory;
     private @Nullable TargetSpec attachedMesh;
@@ -81,6 +91,55 @@ public final class ReportOptions {
                 throw new InputException("--baseline " + baselinePath + " is the output directory itself");
             }
         }
+        lockedPins = acceptedFile == null
+                ? Map.of()
+                : LockFile.read(acceptedFile, givenAcceptances).pins();
+        if (baselinePath != null) {
+            readBaselinePins(CampaignDirectory.open(baselinePath));
+        } else if (ciVariable != null && !Set.of("", "0", "false").contains(ciVariable.toLowerCase(Locale.ROOT))) {
+            checkPinsExist(outputPath);
+        }
+    }
+
+    private void readBaselinePins(CampaignDirectory baseline) {
+        baselinePins.putAll(StoredAcceptances.readWithPins(baseline).pins());
+        if (!listUnpinnedIds(baselinePins).isEmpty()) {
+            PinnedAcceptances.createPins(baseline, givenAcceptances, DirectoryTraces.listModelCalls(baseline))
+                    .forEach(baselinePins::putIfAbsent);
+        }
+    }
+
+    /** A CI job without a baseline keeps no state, so a pin at first use would accept whatever each run finds. */
+    private void checkPinsExist(Path outputPath) {
+        List<String> ids = listUnpinnedIds(
+                !givenAcceptances.isEmpty() && CampaignDirectory.holdsCampaign(outputPath)
+                        ? StoredAcceptances.readWithPins(CampaignDirectory.open(outputPath))
+                                .pins()
+                        : Map.of());
+        if (!ids.isEmpty()) {
+            throw new InputException(acceptedFile
+                    + ": CI is set, and neither a lock file nor --baseline says which fault sets are accepted for "
+                    + String.join(", ", ids) + "; for each id, run 'ldfi accept DIR " + ids.get(0) + " --accepted "
+                    + acceptedFile
+                    + "' on an output directory that has the finding and commit the lock file, or delete the entry");
+        }
+    }
+
+    private List<String> listUnpinnedIds(Map<String, Pin> storedPins) {
+        return givenAcceptances.stream()
+                .map(Acceptance::id)
+                .filter(id -> !lockedPins.containsKey(id) && !storedPins.containsKey(id))
+                .toList();
+    }
+
+    /** The lock file overrides all stored pins. The baseline's are older than one from this directory's first use, and override it. */
+    private StoredAcceptances attachPins(List<Acceptance> acceptances, CampaignDirectory directory) {
+        Map<String, Pin> pins =
+                new TreeMap<>(StoredAcceptances.readWithPins(directory).pins());
+        baselinePins.forEach(
+                (id, pin) -> pins.merge(id, pin, (stored, inherited) -> stored.explicit() ? stored : inherited));
+        pins.putAll(lockedPins);
+        return new StoredAcceptances(acceptances, pins);
     }
 
     private static boolean isSameDirectory(Path existingPath, Path otherPath) {
@@ -93,7 +152,7 @@ public final class ReportOptions {
 
     /** Stores both inputs with the result, so that a command that ends before its reports still carries the open findings. */
     public void attachInputs(CampaignDirectoryWriter writer) {
-        writer.attachDocument(CampaignDirectory.ACCEPTANCES_FILE, new StoredAcceptances(givenAcceptances));
+        writer.attachDocument(CampaignDirectory.ACCEPTANCES_FILE, attachPins(givenAcceptances, writer.getDirectory()));
         Optional.ofNullable(pendingComparison)
                 .or(() -> Comparison.readPending(writer.getDirectory()))
                 .ifPresent(pending -> writer.attachDocument(Comparison.FILE_NAME, pending));
@@ -152,17 +211,19 @@ public final class ReportOptions {
             TraceSource source,
             UnaryOperator<Rerunner> rerunnerAdapter,
             List<Acceptance> acceptances) {
-        new StoredAcceptances(acceptances).write(directory);
+        StoredAcceptances stored = attachPins(acceptances, directory);
+        stored.write(directory);
+        CampaignDirectory baseline = baselinePath == null ? null : CampaignDirectory.open(baselinePath);
         Rerunner rerunner = rerunnerAdapter.apply(new LocalRerunner(
                 directory, source, remainingMs, command.commandLine().getErr()));
-        Comparison comparison = baselinePath == null
+        Comparison comparison = baseline == null
                 ? CampaignComparer.completeComparison(directory, rerunner).orElse(null)
-                : CampaignComparer.compareCampaigns(CampaignDirectory.open(baselinePath), directory, rerunner);
+                : CampaignComparer.compareCampaigns(baseline, directory, rerunner);
         if (comparison != null) {
             comparison.write(directory);
         }
         Report report =
-                new ReportBuilder(comparison, acceptances, LocalDate.now(ZoneOffset.UTC)).build(directory, source);
+                new ReportBuilder(comparison, baseline, stored, LocalDate.now(ZoneOffset.UTC)).build(directory, source);
         new ProblemFile(report.problems()).write(directory);
         Path path = directory.getPath();
         AtomicFiles.write(path.resolve(HtmlReport.FILE_NAME), output -> HtmlReport.write(report, output));
@@ -194,6 +255,7 @@ public final class ReportOptions {
         }
         report.unusedAcceptances()
                 .forEach(acceptance -> lines.add(acceptance.id() + "  accepted, but not among the findings"));
+        report.findAcceptanceLimit().ifPresent(lines::add);
         if (!lines.isEmpty()) {
             out.println("\nAccepted findings:");
             lines.forEach(line -> out.println("  " + sanitizeText(line)));

@@ -33,7 +33,7 @@ import org.ldfi.solver.diagram.FailingSetDiagram;
  * complete search that covers the set, or a rerun. Absence alone gives {@link Status#UNKNOWN}.
  */
 public final class CampaignComparer {
-    private static final Comparator<Change> CHANGE_ORDER = Comparator.comparing(Change::status)
+    static final Comparator<Change> CHANGE_ORDER = Comparator.comparing(Change::status)
             .thenComparing(change -> change.finding().faults());
 
     private final Comparison pending;

@@ -3,6 +3,7 @@ package org.ldfi.report.compare;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ public record Comparison(
 
     public enum Status {
         NEW,
+        /** The finding has a fault set or a symptom that the baseline, or its acceptance, lacks. */
+        WORSE,
         ONGOING,
         /** The baseline has the finding, and this campaign has no evidence for or against it. */
         UNKNOWN,
@@ -51,7 +54,7 @@ public record Comparison(
 
         /** Returns whether the finding failed on this campaign's target. */
         public boolean isFailing() {
-            return this == NEW || this == ONGOING;
+            return this == NEW || this == WORSE || this == ONGOING;
         }
     }
 
@@ -93,6 +96,11 @@ public record Comparison(
                     false,
                     ids,
                     newFinding.faults().size() < largest.faults().size() ? largest : null);
+        }
+
+        /** @param excess a clause on how the finding exceeds {@code reference} */
+        public Change markWorse(String reference, String excess) {
+            return createSuccessor(Status.WORSE, finding, "Compared with " + reference + ", " + excess + ".", false);
         }
 
         Change markObsolete(String newExplanation) {
@@ -251,6 +259,16 @@ public record Comparison(
                                 && rerun.isAnswerFor(change.finding().toExperiment()));
     }
 
+    public Comparison withChanges(Collection<Change> newChanges) {
+        return new Comparison(
+                baseline,
+                baselineStartedAt,
+                experimentCount,
+                coldExperimentCount,
+                newChanges.stream().sorted(CampaignComparer.CHANGE_ORDER).toList(),
+                reruns);
+    }
+
     public void write(CampaignDirectory directory) {
         VersionedJson.writeDocument(directory.getPath().resolve(FILE_NAME), this);
     }
@@ -259,9 +277,10 @@ public record Comparison(
         return changes.stream().filter(change -> change.status() == status).toList();
     }
 
-    /** Returns text such as {@code 1 new, 8 ongoing, 0 unknown, 1 resolved}. */
+    /** Returns text such as {@code 1 new, 8 ongoing, 0 unknown, 1 resolved}. It names {@code worse} only if there is one. */
     public String describeCounts() {
         return Arrays.stream(Status.values())
+                .filter(status -> status != Status.WORSE || !getChanges(status).isEmpty())
                 .map(status -> getChanges(status).size() + " " + StoreJson.toLabel(status))
                 .collect(Collectors.joining(", "));
     }

@@ -6,9 +6,11 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.ldfi.model.Outcome;
 import org.ldfi.report.Report;
 import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.diagnosis.DiagnosisTree;
@@ -85,11 +87,22 @@ public final class FindingText {
         return String.format(Locale.ROOT, "%.0f%%", percentage);
     }
 
+    /** Returns the explanation of the status {@code worse}, if the finding has it. */
+    static Optional<String> describeWorsening(Report.Entry entry) {
+        return Optional.ofNullable(entry.change())
+                .filter(change -> change.status() == Comparison.Status.WORSE)
+                .map(Comparison.Change::explanation);
+    }
+
     /** Describes the entry's acceptance, or returns the empty string if it has none. */
     public static String describeAcceptance(Report.Item entry) {
         Acceptance acceptance = entry.acceptance();
         if (acceptance == null) {
             return "";
+        }
+        if (!entry.excess().isEmpty()) {
+            return "not accepted: worse than the entry " + acceptance.id() + " (owner " + acceptance.owner()
+                    + ") covers: " + entry.excess();
         }
         FindingRecord finding = entry.finding();
         String faultFreeId = Acceptance.computeFaultFreeId(finding);

@@ -18,7 +18,6 @@ import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultFacts;
 import org.ldfi.report.text.ResultText;
-import org.ldfi.report.text.ResultWarnings;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -62,7 +61,7 @@ public final class HtmlReport {
         data.put("verdict_text", report.describeVerdict());
         data.put("duration_text", Formats.formatDuration((double) result.durationMs()));
         data.put("still_failing_count", report.countStillFailingFindings());
-        data.putPOJO("warnings", ResultWarnings.listWarnings(result));
+        data.putPOJO("warnings", report.listWarnings());
         data.putPOJO("facts", ResultFacts.listFacts(result));
         for (int index = 0; index < report.entries().size(); index++) {
             Report.Entry entry = report.entries().get(index);

@@ -24,7 +24,6 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.ResultFacts;
-import org.ldfi.report.text.ResultWarnings;
 import org.w3c.dom.Document;
 import org.w3c.dom.Element;
 
@@ -77,7 +76,7 @@ public final class JUnitReport {
             addElement(search, "error", "type", "incomplete", "message", report.describeVerdict());
         }
         List<String> lines = new ArrayList<>(List.of(report.describeVerdict()));
-        lines.addAll(ResultWarnings.listWarnings(result));
+        lines.addAll(report.listWarnings());
         ResultFacts.listFacts(result).forEach(fact -> lines.add(fact.label() + ": " + String.join("; ", fact.lines())));
         addElement(search, "system-out").setTextContent(toXmlText(String.join("\n", lines)));
         Map<String, Problem> problemsByFindingId = new HashMap<>();
@@ -109,7 +108,10 @@ public final class JUnitReport {
                 suite,
                 entry,
                 "failure",
-                details + "\n\n" + FindingText.describeProblem(problem) + "\n" + entry.replay());
+                FindingText.describeWorsening(entry)
+                                .map(text -> "worse: " + text + "\n\n")
+                                .orElse("") + details + "\n\n" + FindingText.describeProblem(problem) + "\n"
+                        + entry.replay());
     }
 
     private static void addTestCase(Element suite, Report.Item entry, String outcomeName, String details) {

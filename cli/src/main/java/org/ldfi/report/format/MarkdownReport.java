@@ -17,7 +17,6 @@ import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.ResultFacts;
-import org.ldfi.report.text.ResultWarnings;
 
 /** Writes {@code summary.md}, which is short enough for a CI job's summary page or a chat message. */
 public final class MarkdownReport {
@@ -48,7 +47,7 @@ public final class MarkdownReport {
         CampaignResult result = report.result();
         lines.add("# " + escapeText(report.describeVerdict()));
         lines.add("");
-        ResultWarnings.listWarnings(result).forEach(warning -> addItem("Warning", warning));
+        report.listWarnings().forEach(warning -> addItem("Warning", warning));
         addItem("Target", result.scope().target());
         ResultFacts.listFacts(result)
                 .forEach(fact -> addItem(StringUtils.capitalize(fact.label()), String.join("; ", fact.lines())));
@@ -84,7 +83,10 @@ public final class MarkdownReport {
                     acceptance.isEmpty() ? status : status + ", " + acceptance,
                     Integer.toString(entry.finding().faults().size()),
                     FindingText.describeShare(entry.finding().requestShare(), result),
-                    entry.sentence()));
+                    entry.sentence()
+                            + (FindingText.describeWorsening(entry)
+                                    .map(text -> " " + text)
+                                    .orElse(""))));
         }
         addTable(List.of("finding", "status", "faults", "requests", "cause"), rows, MAX_ROW_COUNT);
     }

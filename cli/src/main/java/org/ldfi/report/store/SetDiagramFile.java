@@ -14,7 +14,7 @@ import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.proto.DiagramMessage;
 
 /** The format of {@code failing-sets.bin}: one byte for the format version, then a {@link DiagramMessage} in gzip. */
-final class SetDiagramFile {
+public final class SetDiagramFile {
     private static final int FORMAT_VERSION = 3;
 
     private SetDiagramFile() {}
@@ -22,18 +22,26 @@ final class SetDiagramFile {
     static void write(Path file, FailingSetDiagram sets) {
         AtomicFiles.write(file, stream -> {
             stream.write(FORMAT_VERSION);
-            ByteString.Output compressed = ByteString.newOutput();
-            try (OutputStream output = new GZIPOutputStream(compressed)) {
-                DiagramCodec.encodeDiagram(sets).writeTo(output);
-            }
-            compressed.writeTo(stream);
+            compressDiagram(sets).writeTo(stream);
         });
+    }
+
+    public static ByteString compressDiagram(FailingSetDiagram sets) throws IOException {
+        ByteString.Output compressed = ByteString.newOutput();
+        try (OutputStream output = new GZIPOutputStream(compressed)) {
+            DiagramCodec.encodeDiagram(sets).writeTo(output);
+        }
+        return compressed.toByteString();
+    }
+
+    public static FailingSetDiagram decompressDiagram(InputStream stream) throws IOException {
+        return DiagramCodec.decodeDiagram(DiagramMessage.parseFrom(new GZIPInputStream(stream)));
     }
 
     static FailingSetDiagram read(Path file) {
         try (InputStream stream = new BufferedInputStream(Files.newInputStream(file))) {
             VersionedJson.checkVersion(file, stream.read(), FORMAT_VERSION);
-            return DiagramCodec.decodeDiagram(DiagramMessage.parseFrom(new GZIPInputStream(stream)));
+            return decompressDiagram(stream);
         } catch (IOException e) {
             throw VersionedJson.createReadError(file, e);
         }

@@ -35,7 +35,14 @@ public final class VersionedJson {
 
     public static void writeDocument(Path file, Object value) {
         ObjectNode document = createHeader().setAll(StoreJson.MAPPER.<ObjectNode>valueToTree(value));
-        document.put(CHECKSUM_KEY, computeChecksum(document));
+        writeTree(file, document.put(CHECKSUM_KEY, computeChecksum(document)));
+    }
+
+    public static void writeWithoutChecksum(Path file, Object value) {
+        writeTree(file, createHeader().setAll(StoreJson.MAPPER.<ObjectNode>valueToTree(value)));
+    }
+
+    private static void writeTree(Path file, ObjectNode document) {
         DefaultPrettyPrinter printer = new DefaultPrettyPrinter(Separators.createDefaultInstance()
                 .withObjectNameValueSpacing(Separators.Spacing.AFTER)
                 .withArrayEmptySeparator("")

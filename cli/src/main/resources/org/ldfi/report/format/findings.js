@@ -3,7 +3,7 @@
    renderLineage, renderTimeline */
 /* exported FINDING_ANCHOR_PREFIX, createFindingLinks, renderAbsentFinding, renderFinding, renderFindingBody, renderShare, renderSize */
 
-const STATUS_TONES = {new: 'bad', ongoing: 'neutral', unknown: 'impaired', resolved: 'good'};
+const STATUS_TONES = {new: 'bad', worse: 'bad', ongoing: 'neutral', unknown: 'impaired', resolved: 'good'};
 const FINDING_ANCHOR_PREFIX = 'finding-';
 const COPY_FEEDBACK_MS = 2000;
 
@@ -15,7 +15,7 @@ function createFindingLinks(ids, entries, getText) {
 }
 
 function renderStatus(change) {
-  const className = `${STATUS_TONES[change.status]}.${change.status === 'new' ? 'solid' : ''}`;
+  const className = `${STATUS_TONES[change.status]}.${STATUS_TONES[change.status] === 'bad' ? 'solid' : ''}`;
   return createElement(`span.badge.${className}`, {title: `First seen ${change.first_seen_at.slice(0, 10)}`}, change.status);
 }
 

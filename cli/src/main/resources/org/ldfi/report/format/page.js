@@ -9,11 +9,11 @@ function renderStatistic(value, label, tone) {
 function renderStatistics({absent_findings: absentFindings, comparison, entries, problems, result}) {
   const acceptedCount = [...entries, ...absentFindings].filter(item => item.accepted).length;
   const countChanges = status => comparison.changes.filter(change => change.status === status).length;
-  const statuses = comparison === null ? {} : {new: 'bad', ongoing: 'bad', unknown: 'impaired', resolved: 'good'};
+  const statuses = comparison === null ? {} : {new: 'bad', worse: 'bad', ongoing: 'bad', unknown: 'impaired', resolved: 'good'};
   return createElement('div.statistics', {},
     problems.length > 0 && renderStatistic(problems.length, problems.length === 1 ? 'problem' : 'problems', ''),
     Object.entries(statuses)
-      .filter(([status]) => status !== 'unknown' || countChanges(status) > 0)
+      .filter(([status]) => !['worse', 'unknown'].includes(status) || countChanges(status) > 0)
       .map(([status, tone]) => renderStatistic(countChanges(status), status, countChanges(status) > 0 ? tone : '')),
     acceptedCount > 0 && renderStatistic(acceptedCount, 'accepted', ''),
     renderStatistic(result.experiment_count, result.experiment_count === 1 ? 'experiment' : 'experiments', ''));

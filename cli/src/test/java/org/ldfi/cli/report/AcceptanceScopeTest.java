@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
@@ -296,7 +295,6 @@ class AcceptanceScopeTest {
     }
 
     @Test
-    @ExpectedFailure
     void acceptedBrokenFallbackOfACommandDoesNotCoverAnother() {
         String program = """
                 from ldfi_plain import serve_handlers

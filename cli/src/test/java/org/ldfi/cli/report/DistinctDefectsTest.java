@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.model.Outcome;
@@ -241,19 +240,6 @@ class DistinctDefectsTest {
 
         assertThat(tuesday.invocation().assertExitCode(ExitCode.OK).out())
                 .contains("0 new, 1 ongoing, 0 unknown, 0 resolved");
-    }
-
-    @Test
-    @ExpectedFailure
-    void spentRetryBudgetHasOneIdInBothSearches() {
-        String target = BUDGET_TARGET.replace("LAST_STEP", "pass");
-
-        Run inferred = runCommand("inferred", target, "--max-faults=2", "--search=inferred");
-        Run wholeRun = runCommand("whole-run", target, "--max-faults=2", "--search=whole-run");
-
-        assertThat(wholeRun.readResult().findings())
-                .extracting(FindingRecord::id)
-                .containsExactly(inferred.findBySubject("retries").id());
     }
 
     @Test

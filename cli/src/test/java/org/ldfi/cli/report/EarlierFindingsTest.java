@@ -146,7 +146,8 @@ class EarlierFindingsTest {
 
         Run tuesday = runCommand("tuesday", "moved", 1, "--baseline", monday.path());
 
-        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out()).contains("0 new, 1 ongoing");
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .contains("0 new, 1 worse, 0 ongoing, 0 unknown, 0 resolved");
     }
 
     @Test

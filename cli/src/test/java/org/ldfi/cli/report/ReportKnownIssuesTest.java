@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,7 +16,6 @@ import org.ldfi.cli.CommandResult;
 import org.ldfi.cluster.TestCluster;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.model.InputException;
-import org.ldfi.report.store.FindingRecord;
 
 /** The README's known issues of findings, baselines and output directories. */
 @Timeout(240)
@@ -65,24 +63,6 @@ class ReportKnownIssuesTest {
 
     @Test
     @ExpectedFailure
-    void causeThatOnlyTheInferredSearchSeesHasOneIdInBothSearches() {
-        String program =
-                DistinctDefectsTest.BUDGET_TARGET.replace("LAST_STEP", "context.call_instance('log', 'log.0', 20)");
-
-        assertThat(listFindingIds("whole-run", program, "whole-run"))
-                .isEqualTo(listFindingIds("inferred", program, "inferred"));
-    }
-
-    @Test
-    @ExpectedFailure
-    void resultsThatDifferOnlyInNonzeroNumbersHaveTwoIds() {
-        assertThat(listFindingIds("low", AcceptanceScopeTest.RESULT_TARGET.formatted("charged 1 of 2"), "whole-run"))
-                .isNotEqualTo(listFindingIds(
-                        "high", AcceptanceScopeTest.RESULT_TARGET.formatted("charged 3 of 2"), "whole-run"));
-    }
-
-    @Test
-    @ExpectedFailure
     void campaignDoesNotResumeOverAChangedDataFileThatIsNeitherNamedNorReported() {
         Path program = campaigns.writeFile("rules.py", """
                 import subprocess
@@ -104,45 +84,10 @@ class ReportKnownIssuesTest {
                 .exists();
     }
 
-    @Test
-    @ExpectedFailure
-    void resultOfEveryRunIsNoOriginAfterARecoveredFault() {
-        String program = """
-                from ldfi_plain import serve_handlers
-
-                def run_client(context):
-                    context.call_instance("lookup", "cache.0", 50)
-                    if context.call_instance("pay", "bank.0", 50) == "ok":
-                        return "pass"
-                    context.call_instance("pay", "bank.1", 50)
-                    return "paid late"
-
-                serve_handlers({"client": run_client, "cache": lambda _: "hit", "bank": lambda _: "ok"})
-                """;
-
-        assertThat(listFindings("out", program, "whole-run"))
-                .map(finding -> finding.cause().service())
-                .doesNotContain("cache");
-    }
-
     /** Returns a copy of an output directory of release 0.3.0. */
     private Path copyEarlierOutput() throws IOException {
         Path output = campaigns.root().resolve("out");
         TestCluster.copyTree(Path.of("cli/src/test/resources/org/ldfi/cli/campaign-v3"), output);
         return output;
-    }
-
-    private List<String> listFindingIds(String name, String program, String search) {
-        return listFindings(name, program, search).stream()
-                .map(FindingRecord::id)
-                .toList();
-    }
-
-    private List<FindingRecord> listFindings(String name, String program, String search) {
-        String command = "PYTHONPATH=examples/targets python3 -B " + campaigns.writeFile(name + ".py", program);
-        return campaigns
-                .run(name, "--target-command", command, "--max-faults=2", "--search", search)
-                .readResult()
-                .findings();
     }
 }

@@ -79,7 +79,7 @@ public final class FailingSetDiagram {
     }
 
     /** Returns the sets with each label replaced. A label without requests is dropped. */
-    private FailingSetDiagram mapLabels(UnaryOperator<SetLabel> mapping) {
+    public FailingSetDiagram mapLabels(UnaryOperator<SetLabel> mapping) {
         return copyDiagram(
                 faults, nodes, root, labels -> labels.stream().map(mapping).toList());
     }

@@ -1,0 +1,74 @@
+package org.ldfi.report.compare;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.ldfi.lineage.ClientResult;
+import org.ldfi.model.Credentials;
+import org.ldfi.model.Request;
+
+/** Removes from a target's text the credentials, and what varies between runs and requests of one defect. */
+final class SymptomText {
+    static final String MASK = "_";
+
+    /** A token, or a run of the characters between two tokens. */
+    private static final Pattern SEGMENT = Pattern.compile("\\w++(?:[.:+-]\\w++)*+|\\W++");
+
+    /** A count or a status. Longer numbers are usually ports, ids or times. */
+    private static final Pattern SMALL_NUMBER = Pattern.compile("\\d{1,3}");
+
+    private static final Pattern IDENTIFIER_PREFIX = Pattern.compile(
+            "(?i)(?:[#/]|(?<![a-z])(?:id|pid|port|run|request|order|job|line|replica|shard|partition|node|instance|worker|thread"
+                    + "|ms|elapsed|took|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)\\W{1,4})$");
+    private static final Pattern TIME_UNIT =
+            Pattern.compile("(?i) ?(?:[nuµm]?s|(?:milli|micro)?sec(?:ond)?s?|min(?:ute)?s?)\\b");
+    private static final int MAX_PREFIX_LENGTH = 16;
+
+    private SymptomText() {}
+
+    /** Returns {@code text} with each varying token masked. Counts and statuses stay, unless the request has them as attributes. */
+    static String maskText(String text, Request request) {
+        String masked = Credentials.replaceValues(text, value -> MASK);
+        for (String value : request.attributes().values()) {
+            if (!value.isBlank()) {
+                masked = masked.replaceAll("(?<!\\w)" + Pattern.quote(value) + "(?!\\w)", MASK);
+            }
+        }
+        String source = masked;
+        return SEGMENT.matcher(source)
+                .replaceAll(segment -> Matcher.quoteReplacement(
+                        isCount(source, segment)
+                                ? segment.group()
+                                : ClientResult.maskResult(segment.group()).replace("0", MASK)));
+    }
+
+    private static boolean isCount(String text, MatchResult segment) {
+        return SMALL_NUMBER.matcher(segment.group()).matches()
+                && !IDENTIFIER_PREFIX
+                        .matcher(text)
+                        .region(Math.max(0, segment.start() - MAX_PREFIX_LENGTH), segment.start())
+                        .find()
+                && !TIME_UNIT.matcher(text).region(segment.end(), text.length()).lookingAt();
+    }
+
+    /** Returns masked text with its remaining numbers masked too. */
+    static String toTemplate(String maskedText) {
+        return SMALL_NUMBER.matcher(maskedText).replaceAll(MASK);
+    }
+
+    /** Splits masked text. Texts with one template have equally many segments. */
+    static List<String> splitSegments(String maskedText) {
+        return SEGMENT.matcher(maskedText).results().map(MatchResult::group).toList();
+    }
+
+    /** Returns a digest of the attributes of {@code request} that are not credentials. */
+    static String computeRequestDigest(Request request) {
+        Map<String, String> attributes = new TreeMap<>(request.attributes());
+        attributes.replaceAll((name, value) ->
+                Credentials.isCredentialName(name) ? MASK : Credentials.replaceValues(value, secret -> MASK));
+        return RerunTable.computeRequestId(new Request(attributes));
+    }
+}
