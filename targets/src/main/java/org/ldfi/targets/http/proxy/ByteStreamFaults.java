@@ -340,6 +340,7 @@ final class ByteStreamFaults extends ConnectionFaults {
         return switch (framer.getDialect()) {
             case REDIS, NOSQL -> new PushFramer(false);
             case POSTGRES -> new PushFramer(true);
+            case BINARY_MEMCACHED -> new BinaryMemcachedFramer();
             case MONGO -> new MongoReplyFramer();
             case MYSQL -> new MysqlReplyFramer(commandNames);
             case UNDECIDED, TLS, UNKNOWN -> null;

@@ -36,6 +36,8 @@ final class CommandFramer extends MessageFramer {
             compile("(?:(?:set|add|replace|append|prepend|cas) \\S+ [0-9]+ -?[0-9]+|ms \\S+) ([0-9]{1,10})\\s");
     /** A length under 64 MiB, two ids, and the code of OP_QUERY, OP_COMPRESSED or OP_MSG. */
     private static final Pattern MONGO_HEADER = compile("...[\0-\3].{8}[\\xd4\\xdc\\xdd]\\x07\0\0");
+    /** The magic byte, an opcode, a key under 256 bytes, no data type or bucket, a length under 64 MiB, and the opaque field. */
+    private static final Pattern MEMCACHED_HEADER = compile("\\x80.\0..\0\0\0[\0-\3].{7}");
     /** A StartupMessage, a CancelRequest, an SSLRequest or a GSSENCRequest, which have no type byte. */
     private static final Pattern POSTGRES_START = compile("\0\0..(?:\0\3\0.|\4\\xd2\\x16[./0])");
 
@@ -56,6 +58,7 @@ final class CommandFramer extends MessageFramer {
         REDIS,
         /** memcached, or the inline commands of Redis. */
         NOSQL,
+        BINARY_MEMCACHED,
         MONGO,
         POSTGRES,
         MYSQL,
@@ -113,11 +116,13 @@ final class CommandFramer extends MessageFramer {
                 header.length() < MYSQL_HEADER_BYTES ? INCOMPLETE : readInteger(0, 3, ByteOrder.LITTLE_ENDIAN);
             case POSTGRES -> measureHeader(POSTGRES_START, POSTGRES_HEADER, TLS_HEADER);
             case TLS -> measureHeader(TLS_HEADER);
+            case BINARY_MEMCACHED -> measureHeader(MEMCACHED_HEADER);
             case REDIS, NOSQL, MONGO ->
                 remainingArgumentCount > 0
                         ? measureHeader(RESP_STRING)
                         : measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER);
-            case UNDECIDED -> measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER, POSTGRES_START, TLS_HEADER);
+            case UNDECIDED ->
+                measureHeader(RESP_ARRAY, TEXT_LINE, MONGO_HEADER, MEMCACHED_HEADER, POSTGRES_START, TLS_HEADER);
         };
     }
 
@@ -148,6 +153,12 @@ final class CommandFramer extends MessageFramer {
             dialect = Dialect.POSTGRES;
             int offset = pattern.equals(POSTGRES_START) ? 0 : 1;
             return offset + readInteger(offset, 4, ByteOrder.BIG_ENDIAN) - header.length();
+        }
+        if (pattern.equals(MEMCACHED_HEADER)) {
+            dialect = Dialect.BINARY_MEMCACHED;
+            return BinaryMemcachedFramer.HEADER_BYTES
+                    - header.length()
+                    + readInteger(BinaryMemcachedFramer.BODY_LENGTH_OFFSET, 4, ByteOrder.BIG_ENDIAN);
         }
         if (pattern.equals(TLS_HEADER)) {
             dialect = Dialect.TLS;

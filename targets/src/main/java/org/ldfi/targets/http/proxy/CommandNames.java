@@ -41,10 +41,15 @@ final class CommandNames {
     /** A RESP array; a line of memcached's text protocol; an OP_MSG or an OP_QUERY up to its document's first key. */
     private static final Pattern COMMAND = Pattern.compile(
             "(?:\\*[0-9]+\r\n\\$[0-9]+\r\n"
-                    + "|.{12}\\xdd\\x07\0\0.{10}"
+                    + "|.{12}\\xdd\\x07\0\0.{4}\0.{5}"
                     + "|.{12}\\xd4\\x07\0\0.{4}[^\0]*\0.{13}"
-                    + "|(?=[a-z_]+\\s))([a-z_]+)",
+                    + "|(?=[a-z_]+\\s))([a-z_]+(?:\\.[a-z_]+)?)",
             Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+
+    /** An OP_MSG whose first section is a document sequence under 64 KiB. Group 1 is its length. */
+    private static final Pattern MONGO_SEQUENCE = Pattern.compile(".{12}\\xdd\\x07\0\0.{4}\1(..)\0\0", Pattern.DOTALL);
+
+    private static final Pattern TLS_CLIENT_HELLO = Pattern.compile("\\x16.{4}\1\0..\3\3", Pattern.DOTALL);
 
     /** The type and length of a PostgreSQL message, or the length, sequence number and code of a MySQL command. */
     private static final int SQL_HEADER_BYTES = 5;
@@ -87,6 +92,8 @@ final class CommandNames {
             case POSTGRES -> readPostgresCommand(sample);
             case MYSQL -> readMysqlCommand(sample);
             case TLS -> readTlsRecord(sample);
+            case BINARY_MEMCACHED -> readNamedCommand(BinaryMemcachedFramer.formatCommand(sample));
+            case MONGO -> readNamedCommand(removeLeadingSequences(sample));
             default -> readNamedCommand(sample);
         };
         hasCommand |= command != null;
@@ -118,6 +125,21 @@ final class CommandNames {
         return matcher.lookingAt() ? matcher.group(1).toLowerCase(Locale.ROOT) : UNKNOWN;
     }
 
+    /** Returns the MongoDB message {@code sample} without the document sequences before its body, which holds the command. */
+    private static String removeLeadingSequences(String sample) {
+        StringBuilder message = new StringBuilder(sample);
+        Matcher sequence = MONGO_SEQUENCE.matcher(message);
+        while (sequence.reset().lookingAt()) {
+            int lengthIndex = sequence.start(1);
+            int length = message.charAt(lengthIndex) | message.charAt(lengthIndex + 1) << Byte.SIZE;
+            if (lengthIndex + length >= message.length()) {
+                return sample;
+            }
+            message.delete(lengthIndex - 1, lengthIndex + length);
+        }
+        return message.toString();
+    }
+
     private @Nullable Command readNamedCommand(String sample) {
         String name = parseName(sample);
         if (name.equals(PING) || name.equals("version")) {
@@ -138,11 +160,11 @@ final class CommandNames {
             // The start, a password, Terminate; and Describe, Close and CopyData, which a later message completes.
             case '\0', 'p', 'X', 'D', 'C', 'd' -> null;
             case 'Q' -> {
-                statement = fields[0];
+                statement = SqlStatements.escapeStandardStrings(fields[0]);
                 yield readStatement(statement, statement);
             }
             case 'P' -> {
-                statement = fields[1];
+                statement = SqlStatements.escapeStandardStrings(fields[1]);
                 pendingContent = statement;
                 storeStatement(fields[0], statement);
                 yield null;
@@ -202,8 +224,7 @@ final class CommandNames {
                 yield null;
             }
             case 0x03 -> {
-                // COM_QUERY may start with an empty list of attributes.
-                String text = body.startsWith("\0\1") ? body.substring(2) : body;
+                String text = MysqlQueries.readText(body);
                 yield readStatement(text, text);
             }
             case COM_STMT_PREPARE -> {
@@ -220,6 +241,10 @@ final class CommandNames {
 
     /** In TLS 1.3, the only record of type handshake is ClientHello, and Finished has the type of application data. */
     private @Nullable Command readTlsRecord(String sample) {
+        if (handshakeRecordCount == 1 && TLS_CLIENT_HELLO.matcher(sample).lookingAt()) {
+            // It answers a HelloRetryRequest.
+            return null;
+        }
         boolean isData = sample.charAt(0) == TLS_APPLICATION_DATA;
         if (sample.charAt(0) == TLS_HANDSHAKE || (isData && handshakeRecordCount == 1)) {
             handshakeRecordCount++;

@@ -148,7 +148,12 @@ final class PushFramer extends ReplyFramer {
         if ("$!=".contains(line.group(1))) {
             return length + "\r\n".length();
         }
-        remainingValueCount += "%|".contains(line.group(1)) ? 2 * length : length;
+        remainingValueCount += switch (line.group(1)) {
+            case "%" -> 2 * length;
+            // An attribute belongs to the value that follows it.
+            case "|" -> 2 * length + 1;
+            default -> length;
+        };
         return 0;
     }
 

@@ -10,7 +10,7 @@ import org.ldfi.model.Request;
 final class TableNames {
     /** The first key of a Redis or memcached command, if it has a colon. In {@code select id::text}, the colon starts a cast. */
     private static final Pattern KEY =
-            Pattern.compile("(?:\\*[0-9]+\r\n\\S+\r\n\\w+\r\n\\S+\r\n|(?!select )[a-z]+ )([^\\s:]++:\\S*+)");
+            Pattern.compile("(?:\\*[0-9]+\r\n\\S+\r\n[\\w.]+\r\n\\S+\r\n|(?!select )[a-z]+ )([^\\s:]++:\\S*+)");
 
     private static final Pattern MONGO_COLLECTION =
             Pattern.compile("(?s).{12}\\xdd\\x07\0\0.{9}\\x02\\w+\0.{4}([\\w.-]+)\0");

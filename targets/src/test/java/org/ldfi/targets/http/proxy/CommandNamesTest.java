@@ -143,7 +143,7 @@ class CommandNamesTest {
                 .collect(Collectors.joining("", "*" + arguments.length + "\r\n", ""));
     }
 
-    private static String formatMongo(String codeAndBody) {
+    static String formatMongo(String codeAndBody) {
         return (char) (12 + codeAndBody.length()) + "\0\0\0" + "\7\0\0\0" + "\0\0\0\0" + codeAndBody;
     }
 

@@ -115,6 +115,20 @@ class PipelineFaultsTest {
     }
 
     @Test
+    void earlierBinaryMemcachedReplyArrives() throws IOException {
+        List<String> commands = List.of(
+                ProtocolVariantsTest.formatMemcached(0x0d, "", "a", ""),
+                ProtocolVariantsTest.formatMemcached(0x04, "", "b", ""));
+
+        assertEarlierRepliesArrive(
+                "reset:db.0.tcp.delete@1",
+                commands,
+                commands.stream()
+                        .map(command -> command.replace('\200', '\201'))
+                        .toList());
+    }
+
+    @Test
     void earlierMemcachedReplyArrives() throws IOException {
         fixture.beginRun("reset:db.0.tcp.incr@1");
 
