@@ -6,5 +6,6 @@
 - **Fix:** During the run, all but ignored calls and health checks are rejected, and the instance counts as disconnected, so that it may exit or is restarted if its memory matters.
 - **Test:** `CrashedCallerTest.crashedInstanceSendsNoHeartbeatUntilTheCheckBegins`.
 - **What failed:** Rejecting them during the check too broke checks that read through the crashed instance.
-- **Cost and limits:** One lookup for each connection with such a call during a crash. If the process is unknown, as in a container, the call is forwarded: a gap
-  there would deny a verdict to every such system with a poll.
+- **Cost and limits:** One lookup for each connection with such a call during a crash. If the process is unknown, as in a container, the call is forwarded
+  and opens a coverage gap (`UnknownSenderTest`). So such a system with a poll gets no pass for its crashes.
+- **A wrong choice:** At first that call opened no gap, to spare those systems. Two workers in one process then passed with a defective standby.

@@ -460,7 +460,7 @@ public final class RunRegistry {
             }
         }
         for (String instance : listBlockedCallers(route.naming(), request, isStanding)) {
-            if (isAnyCaller(List.of(instance), caller, unknownInstance -> {})) {
+            if (isAnyCaller(List.of(instance), caller, traffic::recordUnknownSender)) {
                 isolation.addDisconnectedCaller(instance, caller);
                 return Decision.REJECT;
             }

@@ -1,7 +1,6 @@
 package org.ldfi.targets.http.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ldfi.targets.http.proxy.CommandNamesTest.formatResp;
 import static org.ldfi.targets.http.proxy.ProxyFixture.formatRequest;
 import static org.ldfi.targets.http.proxy.Sockets.passText;
 import static org.ldfi.targets.http.proxy.Sockets.writeText;
@@ -26,45 +25,6 @@ class ProxyKnownIssuesTest {
 
     private Socket caller;
     private Socket handler;
-
-    @Test
-    @ExpectedFailure
-    void crashedInstanceWithAnUnknownProcessSendsNoFurtherCommand() throws IOException {
-        openConnection(Protocol.TCP);
-        CrashedCallerTest.crashInstance(fixture);
-
-        writeText(caller, formatResp("SET", "k", "v"));
-
-        assertThat(handler.getInputStream().read())
-                .as("first byte of the crashed instance's command")
-                .isNegative();
-    }
-
-    @Test
-    @ExpectedFailure
-    void crashedInstanceWithAnUnknownProcessSendsNoHeartbeat() throws IOException {
-        fixture.startInstance("orders.0", Protocol.HTTP);
-        openConnection(Protocol.HTTP);
-        fixture.beginRun("crash:orders.0");
-
-        writeText(caller, formatRequest("/renew", Map.of()));
-
-        assertThat(handler.getInputStream().read())
-                .as("first byte of the crashed instance's heartbeat")
-                .isNegative();
-    }
-
-    @Test
-    @ExpectedFailure
-    void consumerOfACrashedProducerWithAnUnknownProcessMakesItsCall() throws IOException {
-        openConnection(Protocol.HTTP);
-
-        writeText(caller, formatRequest("/charge", CrashedCallerTest.crashInstance(fixture)));
-
-        assertThat(handler.getInputStream().read())
-                .as("first byte of the consumer's call")
-                .isNotNegative();
-    }
 
     @ParameterizedTest
     @ExpectedFailure
