@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
-import org.ldfi.model.FaultFilter;
+import org.ldfi.mesh.CampaignScope;
+import org.ldfi.mesh.service.CompiledMesh;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.NearestName;
 import org.ldfi.model.OfferedKinds;
@@ -12,6 +14,7 @@ import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.TargetSpec;
 import picocli.CommandLine.Option;
 
 /** The options that define a campaign, apart from its target and requests. */
@@ -19,11 +22,10 @@ final class CampaignOptions {
     /** One solver job draws all the audited sets, and holds them in its answer. */
     private static final int MAX_AUDIT_COUNT = 1_000_000;
 
-    private static final int MAX_FAULT_COUNT = 64;
     private static final int MAX_WORKER_COUNT = 4096;
 
     @Option(names = "--max-faults", paramLabel = "K", description = "The most faults in one set. Default: 3.")
-    private int maxFaults = 3;
+    private @Nullable Integer maxFaults;
 
     @Option(names = "--max-crashes", paramLabel = "N", description = "The most crashes in one set. Default: K.")
     private @Nullable Integer maxCrashes;
@@ -32,16 +34,18 @@ final class CampaignOptions {
             names = "--seed",
             paramLabel = "S",
             split = ",",
-            description = "A routing seed; repeatable. The verdict holds for the listed seeds. Default: 1.")
-    private List<Long> seeds = List.of(1L);
+            description =
+                    "A routing seed; repeatable. The verdict holds for the listed seeds. Default: 1, or 0,1 for a mesh of version 2.")
+    private @Nullable List<Long> seeds;
 
     @Option(
             names = "--fault-kinds",
             paramLabel = "KIND",
             split = ",",
-            description = "The kinds of fault to inject, 'default' or 'all'. Default: crash,drop-request,drop-response;"
-                    + " for services also crash-during,error,crash-mid-response.")
-    private List<String> faultKinds = List.of("default");
+            description =
+                    "The kinds of fault to inject, 'default' or 'all'. Default: crash,drop-request,drop-response;"
+                            + " for services also crash-during,error,crash-mid-response; with zones or hosts also their outages.")
+    private @Nullable List<String> faultKinds;
 
     @Option(
             names = "--include",
@@ -51,6 +55,19 @@ final class CampaignOptions {
 
     @Option(names = "--exclude", paramLabel = "GLOB", description = "Inject no fault whose id matches. Repeatable.")
     private List<String> exclude = List.of();
+
+    @Option(
+            names = "--scope",
+            paramLabel = "NAME",
+            description = "One of MESH's scopes. Default: its only one, unless options define the scope.")
+    private @Nullable String scopeName;
+
+    @Option(
+            names = "--given",
+            paramLabel = "GLOB",
+            description =
+                    "For exhaustive: repeat the search with each matching fault of MESH always on, and not counted.")
+    private @Nullable String givenGlob;
 
     @Option(
             names = "--class-by",
@@ -110,26 +127,65 @@ final class CampaignOptions {
         return Math.min(count, factory.getMaxConcurrency().orElse(count));
     }
 
+    boolean hasExplicitSeeds() {
+        return seeds != null;
+    }
+
     Duration getExperimentDelay() {
         return experimentDelay;
     }
 
-    SearchOptions toSearchOptions(OfferedKinds offered, List<Request> requests, int searchWorkerCount) {
-        checkRange("--max-faults", maxFaults, 0, MAX_FAULT_COUNT);
+    /** Returns the scope that the options select in the file of {@code spec}, or define themselves. */
+    CampaignScope selectScope(@Nullable TargetSpec spec) {
+        if (faultKinds != null && faultKinds.isEmpty()) {
+            throw new InputException("--fault-kinds has no value");
+        }
+        CampaignScope overrides = new CampaignScope(
+                "",
+                maxFaults == null
+                        ? null
+                        : (int) checkRange("--max-faults", maxFaults, 0, CampaignScope.MAX_FAULT_COUNT),
+                maxCrashes == null ? null : (int) checkRange("--max-crashes", maxCrashes, 0, Integer.MAX_VALUE),
+                faultKinds == null ? List.of() : faultKinds,
+                include,
+                exclude,
+                givenGlob,
+                List.of());
+        if (spec instanceof TargetSpec.MeshText mesh) {
+            return mesh.parseDocument().selectScope(mesh.parseMesh(), scopeName, overrides);
+        }
+        if (scopeName != null || givenGlob != null) {
+            throw new InputException("--scope and --given need a MESH file with structured evidence");
+        }
+        return overrides;
+    }
+
+    /** Returns one set for each given fault, or only the empty set if the scope has none. */
+    List<FaultSet> listGivenSets(TargetSpec spec) {
+        String glob = selectScope(spec).given();
+        return glob != null && spec instanceof TargetSpec.MeshText mesh
+                ? new CompiledMesh(mesh.parseMesh())
+                        .matchGivenFaults(glob).stream().map(FaultSet::of).toList()
+                : List.of(FaultSet.EMPTY);
+    }
+
+    /** The result lacks {@link #listGivenSets}. {@code spec} is null for a command that only the workers have registered. */
+    SearchOptions toSearchOptions(@Nullable TargetSpec spec, List<Request> requests, int searchWorkerCount) {
+        CampaignScope scope = selectScope(spec);
+        List<Long> defaultSeeds =
+                spec instanceof TargetSpec.MeshText mesh ? mesh.parseMesh().getDefaultSeeds() : List.of(1L);
         checkRange("--confirm", confirmCount, 1, Integer.MAX_VALUE);
         checkRange("--audit", auditCount, 0, MAX_AUDIT_COUNT);
-        if (seeds.isEmpty() || faultKinds.isEmpty()) {
-            throw new InputException((seeds.isEmpty() ? "--seed" : "--fault-kinds") + " has no value");
+        if (seeds != null && seeds.isEmpty()) {
+            throw new InputException("--seed has no value");
         }
         checkClassAttributes(requests);
         return new SearchOptions(
-                maxFaults,
-                maxCrashes == null
-                        ? maxFaults
-                        : (int) Math.min(maxFaults, checkRange("--max-crashes", maxCrashes, 0, Integer.MAX_VALUE)),
-                seeds.stream().distinct().toList(),
+                scope.resolveMaxFaults(),
+                scope.resolveMaxCrashes(),
+                seeds == null ? defaultSeeds : seeds.stream().distinct().toList(),
                 requests,
-                new FaultFilter(offered.selectKinds(faultKinds), include, exclude),
+                scope.createFilter(spec == null ? OfferedKinds.EMULATED : spec.getOfferedKinds()),
                 mode,
                 packing,
                 confirmCount,

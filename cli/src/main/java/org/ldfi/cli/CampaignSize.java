@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Set;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.lineage.graph.ModeledFeatures;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -76,7 +77,8 @@ record CampaignSize(
 
     /** Returns whether the campaign must run nearly every set, because its search cannot use lineage. */
     boolean isWholeRun() {
-        return chooseMode() == SearchOptions.Mode.WHOLE_RUN;
+        return chooseMode() == SearchOptions.Mode.WHOLE_RUN
+                || ModeledFeatures.findUnmodeledSpan(evidence).isPresent();
     }
 
     private SearchOptions.Mode chooseMode() {

@@ -2,9 +2,11 @@ package org.ldfi.cli;
 
 import static org.ldfi.report.text.Formats.formatCount;
 
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.RunJudge;
 import org.ldfi.oracle.ExhaustiveSearch;
@@ -38,8 +40,12 @@ final class ExhaustiveCommand extends Subcommand {
         try (TargetFactory factory = targetOptions.createFactory(spec)) {
             int threadCount = campaignOptions.getWorkerCount(factory);
             SearchOptions options = campaignOptions.toSearchOptions(
-                    spec.getOfferedKinds(), requestsOption.readRequests(factory.getRequests()), threadCount);
-            if (options.seeds().size() > 1) {
+                    spec, requestsOption.readRequests(factory.getRequests()), threadCount);
+            List<FaultSet> givenSets = campaignOptions.listGivenSets(spec);
+            if (options.seeds().size() > 1 && !campaignOptions.hasExplicitSeeds()) {
+                getErr().println("Searching seed " + options.seeds().get(0) + " of the default seeds " + options.seeds()
+                        + "; --seed selects another.");
+            } else if (options.seeds().size() > 1) {
                 throw new InputException("exhaustive prints the sets of one --seed, but got " + options.seeds());
             }
             ExhaustiveSearch search = new ExhaustiveSearch(
@@ -52,11 +58,13 @@ final class ExhaustiveCommand extends Subcommand {
             ProvisionalCampaign provisional = new ProvisionalCampaign(factory, getErr());
             RunDeadline deadline = RunDeadline.startClock(campaignOptions.getMaxDurationMs());
             ExhaustiveSearch.Answer answer = provisional.repeatSearch(null, () -> {
-                ExhaustiveSearch.Answer found = searchWithinDuration(search, options);
+                ExhaustiveSearch.Answer found = searchWithinDuration(search, options, givenSets);
                 provisional.confirmAnswers(deadline);
                 return found;
             });
-            if (answer.failingSets().isEmpty() && answer.experimentCount() == 1 && options.maxFaults() > 0) {
+            if (answer.failingSets().isEmpty()
+                    && answer.experimentCount() == givenSets.size()
+                    && options.maxFaults() > 0) {
                 throw CampaignSize.createNoPointsError(options);
             }
             answer.failingSets().forEach(set -> getOut().print(set + "\n"));
@@ -68,11 +76,13 @@ final class ExhaustiveCommand extends Subcommand {
         }
     }
 
-    private ExhaustiveSearch.Answer searchWithinDuration(ExhaustiveSearch search, SearchOptions options) {
+    private ExhaustiveSearch.Answer searchWithinDuration(
+            ExhaustiveSearch search, SearchOptions options, List<FaultSet> givenSets) {
         long maxDurationMs = campaignOptions.getMaxDurationMs();
         InterruptTimer timer = InterruptTimer.start(maxDurationMs);
         try (timer) {
-            return search.findFailingSets(options.seeds().get(0), requestSelector.selectRequest(options.requests()));
+            return search.findFailingSets(
+                    options.seeds().get(0), requestSelector.selectRequest(options.requests()), givenSets);
         } catch (CancellationException exception) {
             throw new IncompleteException("the search needs more than --max-duration " + maxDurationMs + "ms");
         }

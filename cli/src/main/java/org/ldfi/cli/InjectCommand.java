@@ -2,6 +2,7 @@ package org.ldfi.cli;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.InjectionPoints;
@@ -32,8 +33,11 @@ final class InjectCommand extends Subcommand {
     @Option(names = "--fault", paramLabel = "ID", description = "A fault to inject, such as crash:cdn.0. Repeatable.")
     private List<Fault> faults = List.of();
 
-    @Option(names = "--seed", paramLabel = "S", description = "The routing seed. Default: 1.")
-    private long seed = 1;
+    @Option(
+            names = "--seed",
+            paramLabel = "S",
+            description = "The routing seed. Default: 1, or 0 for a mesh of version 2.")
+    private @Nullable Long seed;
 
     @Mixin
     private RequestsOption requestsOption;
@@ -49,7 +53,10 @@ final class InjectCommand extends Subcommand {
                 Target target = factory.openTarget()) {
             faults.forEach(factory::checkFault);
             Request request = requestSelector.selectRequest(requestsOption.readRequests(factory.getRequests()));
-            Experiment experiment = new Experiment(seed, request, new FaultSet(faults));
+            long defaultSeed = spec instanceof TargetSpec.MeshText mesh
+                    ? mesh.parseMesh().getDefaultSeeds().get(0)
+                    : 1;
+            Experiment experiment = new Experiment(seed == null ? defaultSeed : seed, request, new FaultSet(faults));
             Evidence evidence = target.run(experiment);
             getOut().println(EvidenceWriter.toJson(1, evidence));
 

@@ -12,7 +12,6 @@ import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.cluster.node.CommandAdvertiser;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.InputException;
-import org.ldfi.model.OfferedKinds;
 import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.SearchOptions;
@@ -97,7 +96,7 @@ final class SubmissionOptions {
             throw new InputException(
                     "--target-version needs a target that reports a version; a mesh is pinned by its content");
         }
-        SearchOptions options = createOptions(spec.getOfferedKinds(), factory.getRequests(), workerCount, warmStart);
+        SearchOptions options = createOptions(spec, factory.getRequests(), workerCount, warmStart);
         factory.setSampledRequests(options.requests());
         CampaignDefinition definition = createDefinition(
                 options,
@@ -141,8 +140,8 @@ final class SubmissionOptions {
         }
         spec.ifPresent(registered -> target.setDigest(registered.computeDigest()));
         List<Request> requests = spec.map(SubmissionOptions::readListedRequests).orElse(List.of(Request.EMPTY));
-        OfferedKinds offered = spec.map(TargetSpec::getOfferedKinds).orElse(OfferedKinds.EMULATED);
-        return createDefinition(createOptions(offered, requests, countSlots(status), warmStart), target);
+
+        return createDefinition(createOptions(spec.orElse(null), requests, countSlots(status), warmStart), target);
     }
 
     /** Returns the number of tasks that the cluster is expected to run at once. */
@@ -161,16 +160,20 @@ final class SubmissionOptions {
     }
 
     private SearchOptions createOptions(
-            OfferedKinds offered, List<Request> targetRequests, int workerCount, WarmStartReader warmStart) {
+            @Nullable TargetSpec spec, List<Request> targetRequests, int workerCount, WarmStartReader warmStart) {
+        if (campaignOptions.selectScope(spec).given() != null) {
+            throw new InputException(
+                    "a campaign does not support --given or a scope with 'given' yet; use 'ldfi exhaustive', or raise --max-faults by 1");
+        }
         List<Request> requests = deadline.readInput(() -> requestsOption.readRequests(targetRequests));
-        SearchOptions cold = campaignOptions.toSearchOptions(offered, requests, workerCount);
+        SearchOptions cold = campaignOptions.toSearchOptions(spec, requests, workerCount);
         SearchOptions warm = deadline.readInput(() -> warmStart.readWarmStart(cold));
         // Guesses for every size would use up a small budget before the smallest size is complete.
         long budget = campaignOptions.getMaxExperiments();
         boolean isAffordable =
                 budget == 0 || warm.warmStart().size() + warm.warmProbes().size() <= budget / 2;
         // On real services, a guess whose call no longer exists never fires, which would prevent a verdict.
-        return isAffordable && !offered.equals(OfferedKinds.PROXIED) ? warm : cold;
+        return isAffordable && !(spec instanceof TargetSpec.HttpServices) ? warm : cold;
     }
 
     private CampaignDefinition createDefinition(SearchOptions options, PinnedTarget.Builder target) {
@@ -190,7 +193,12 @@ final class SubmissionOptions {
             if (!spec.runsCommands() && !options.filter().equals(FaultFilter.DEFAULT)) {
                 CampaignSize.checkHasPoints(factory, options);
             }
-            if (!spec.runsCommands() && options.mode() == SearchOptions.Mode.GUARDED) {
+            if (spec instanceof TargetSpec.MeshText mesh && mesh.parseMesh().version() > 1) {
+                mesh.parseDocument()
+                        .describeOmissions(
+                                mesh.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes())
+                        .forEach(err::println);
+            } else if (!spec.runsCommands() && options.mode() == SearchOptions.Mode.GUARDED) {
                 return null;
             }
             CampaignSize size = CampaignSize.measureSize(factory, options);

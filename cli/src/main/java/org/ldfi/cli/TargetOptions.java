@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.mesh.LocalHostPool;
+import org.ldfi.mesh.MeshLimits;
 import org.ldfi.model.InputException;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
@@ -57,6 +58,16 @@ public final class TargetOptions {
             description = "With --evidence plain: misreport each delay by up to this much, from 0 to 20. Default: 0.")
     private int noisePercent;
 
+    @Option(names = "--flow", paramLabel = "NAME", description = "One of MESH's flows. Default: its only one.")
+    private @Nullable String flowName;
+
+    @Option(
+            names = "--service-delay",
+            paramLabel = "D",
+            description =
+                    "How late a response is under a service-delay fault. Default: MESH's service_delay_ms, or 10s.")
+    private @Nullable Duration serviceDelay;
+
     /** What the emulator reports. */
     public enum EvidenceKind {
         STRUCTURED,
@@ -97,8 +108,11 @@ public final class TargetOptions {
                     + ", with --evidence plain");
         }
         List<TargetSpec> specs = new ArrayList<>();
+        if (meshFile == null && (flowName != null || serviceDelay != null)) {
+            throw new InputException("--flow and --service-delay need a MESH file");
+        }
         if (meshFile != null) {
-            TargetSpec.MeshText mesh = TargetSpec.MeshText.read(meshFile);
+            TargetSpec.MeshText mesh = readMesh(meshFile);
             specs.add(isPlain ? new TargetSpec.PlainMesh(mesh, noisePercent) : mesh);
         }
         if (command != null) {
@@ -119,6 +133,19 @@ public final class TargetOptions {
         if (spec == null) {
             throw new InputException(
                     "no target is given; expected a MESH file, --services FILE or --target-command CMD");
+        }
+        return spec;
+    }
+
+    private TargetSpec.MeshText readMesh(Path file) {
+        if (serviceDelay != null && (serviceDelay.toMillis() < 1 || serviceDelay.toMillis() > MeshLimits.MAX_NUMBER)) {
+            throw new InputException("--service-delay is " + serviceDelay.toMillis() + "ms; expected 1ms to "
+                    + MeshLimits.MAX_NUMBER + "ms");
+        }
+        TargetSpec.MeshText spec =
+                TargetSpec.MeshText.read(file, flowName, serviceDelay == null ? null : (int) serviceDelay.toMillis());
+        if (spec.parseMesh().version() == 1 && serviceDelay != null) {
+            throw new InputException("--service-delay needs a mesh of version 2, but " + file + " has version 1");
         }
         return spec;
     }

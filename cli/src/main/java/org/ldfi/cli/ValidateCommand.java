@@ -14,6 +14,7 @@ import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.UnreachedSteps;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.report.text.Formats;
@@ -58,9 +59,8 @@ final class ValidateCommand extends Subcommand {
             // No verdict follows, so the run need not wait for late work.
             factory.deferLateWork().ifPresent(ProvisionalAnswers::skipLateWork);
             SearchOptions options = campaignOptions.toSearchOptions(
-                    spec.getOfferedKinds(),
-                    requestsOption.readRequests(factory.getRequests()),
-                    campaignOptions.getWorkerCount(factory));
+                    spec, requestsOption.readRequests(factory.getRequests()), campaignOptions.getWorkerCount(factory));
+            List<FaultSet> givenSets = campaignOptions.listGivenSets(spec);
             CampaignSize size = CampaignSize.measureSize(factory, options);
             if (size.evidence().nondeterminism() != null) {
                 throw new IncompleteException(
@@ -75,6 +75,9 @@ final class ValidateCommand extends Subcommand {
                 describeUncalledServices(size).ifPresent(note -> getErr().println("Note: " + note));
             } else {
                 printSize(spec, factory, size);
+                givenSets.stream()
+                        .filter(given -> given.size() > 0)
+                        .forEach(given -> printField("given", given.toString()));
             }
             return ExitCode.OK;
         }
@@ -117,6 +120,10 @@ final class ValidateCommand extends Subcommand {
         if (spec instanceof TargetSpec.MeshText meshText) {
             UnreachedSteps.describeSteps(meshText.parseMesh(), options.requests())
                     .forEach(step -> printField("not reached", step));
+            meshText.parseDocument()
+                    .describeOmissions(
+                            meshText.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes())
+                    .forEach(note -> printField("note", note));
         }
         describeUncalledServices(size).ifPresent(note -> printField("note", note));
         if (!size.evidence().structured() && size.isWholeRun()) {

@@ -3,6 +3,7 @@ package org.ldfi.lineage;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
+import org.ldfi.model.Destination;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Results;
@@ -67,7 +68,8 @@ final class EvidenceDigest {
         }
         if (kind instanceof SpanKind.Rpc rpc) {
             long timingHash = mixValue(mixValue(hash + 2, rpc.timeoutMs()), rpc.latencyMs());
-            return mixValue(timingHash, packPair(rpc.instance().hashCode(), Objects.hashCode(rpc.input())));
+            return mixValue(timingHash, packPair(rpc.instance().hashCode(), Objects.hashCode(rpc.input())))
+                    + hashDestination(rpc.destination());
         }
         if (kind instanceof SpanKind.Deadline deadline) {
             return mixValue(hash + 3, deadline.timeoutMs());
@@ -79,6 +81,14 @@ final class EvidenceDigest {
                 raceHash = mixValue(mixValue(raceHash, branch.name().hashCode()), branch.offsetMs());
             }
             return mixValue(raceHash, race.minSuccess());
+        }
+        if (kind instanceof SpanKind.Bulkhead bulkhead) {
+            return mixValue(hash + 9, packPair(bulkhead.key().hashCode(), bulkhead.maxConcurrentCalls()));
+        }
+        if (kind instanceof SpanKind.RunTest test) {
+            return mixValue(
+                    mixValue(hash + 10, test.measure().name().hashCode()),
+                    packPair(test.services().hashCode(), test.atLeast()));
         }
         if (kind instanceof SpanKind.CounterAdd add) {
             return mixValue(hash + 4, add.key().hashCode());
@@ -93,6 +103,12 @@ final class EvidenceDigest {
             valuesHash += HashCommon.murmurHash3(value.hashCode());
         }
         return mixValue(hash + 7, packPair(test.key().hashCode(), valuesHash));
+    }
+
+    /** Returns 0 for {@link Destination#NONE}, as the stored digests of version 1 meshes require. */
+    private static long hashDestination(Destination destination) {
+        return HashCommon.mix(packPair(Objects.hashCode(destination.zone()), Objects.hashCode(destination.host())))
+                + destination.serviceDelayMs();
     }
 
     private static long packPair(int high, int low) {

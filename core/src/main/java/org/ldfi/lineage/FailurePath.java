@@ -16,6 +16,12 @@ public record FailurePath(List<TraceNode> nodes, Cause cause) {
     public static final String NO_ATTEMPT_SUCCEEDED = "no attempt succeeded";
     public static final String DEADLINE_EXCEEDED = "deadline exceeded";
     public static final String LIMIT_REACHED = "counter limit reached";
+    /** The mechanism of a call that a bulkhead rejected. The subject is the bulkhead's name. */
+    public static final String BULKHEAD_FULL = "bulkhead full";
+    /** The mechanism of a service, the subject, that was sent too many attempts. */
+    public static final String TOO_MANY_ATTEMPTS = "max_attempts exceeded";
+    /** The mechanism of an entry that succeeded too late. The subject is the entry step. */
+    public static final String TOO_SLOW = "max_latency_ms exceeded";
 
     /** The subject of a cause in the root span. A derived root does not keep its name, so no cause may depend on that name. */
     public static final String ROOT_STEP = "run";

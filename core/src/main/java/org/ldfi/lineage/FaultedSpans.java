@@ -6,8 +6,10 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.AttemptAddress;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSelector;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
@@ -42,15 +44,13 @@ final class FaultedSpans {
     }
 
     private static boolean isHit(TraceNode node, String path, Fault fault) {
-        return node.getKind() instanceof SpanKind.Rpc rpc
-                && switch (fault.kind()) {
-                    case CRASH, HANG -> fault.subject().equals(rpc.instance());
-                    case OUTAGE -> fault.subject().equals(SpanNames.getServiceName(rpc.instance()));
-                    case PARTITION ->
-                        node.getResult().equals(Results.TIMEOUT)
-                                && fault.subject()
-                                        .endsWith(FaultKind.LINK_SEPARATOR + SpanNames.getServiceName(rpc.instance()));
-                    default -> fault.getLocation().equals(path);
-                };
+        if (!(node.getKind() instanceof SpanKind.Rpc rpc)) {
+            return false;
+        }
+        AttemptAddress address = InjectionPoints.createAddress(path, null, rpc);
+        return fault.kind().getSelector() == FaultSelector.LINK
+                ? node.getResult().equals(Results.TIMEOUT)
+                        && fault.subject().endsWith(FaultKind.LINK_SEPARATOR + address.service())
+                : fault.getLocation().equals(fault.kind().getSelector().findSubject(address));
     }
 }

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.AttemptAddress;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Results;
@@ -66,6 +67,8 @@ public final class InjectionPoints {
             String instance = visit.instance();
             if (visit.node().getKind() instanceof SpanKind.Rpc rpc) {
                 String path = pathPrefix + visit.node().getName();
+                String caller = instance == null ? findRootCaller(visit.node()) : instance;
+                AttemptAddress address = createAddress(path, caller, rpc);
                 for (FaultKind kind : kinds) {
                     if (!isProxied
                             || (offersKind(visit.node().getName(), rpc.instance(), kind)
@@ -75,6 +78,7 @@ public final class InjectionPoints {
                                 visit,
                                 rpc,
                                 path,
+                                address,
                                 subject -> visitor.accept(visit.node(), new Fault(kind, subject)));
                     }
                 }
@@ -88,22 +92,17 @@ public final class InjectionPoints {
     }
 
     private static void visitSubjects(
-            FaultKind kind, Visit attempt, SpanKind.Rpc rpc, String path, Consumer<String> visitor) {
+            FaultKind kind,
+            Visit attempt,
+            SpanKind.Rpc rpc,
+            String path,
+            AttemptAddress address,
+            Consumer<String> visitor) {
         switch (kind) {
-            case CRASH, HANG -> visitor.accept(rpc.instance());
-            case DROP_REQUEST, DROP_RESPONSE, RESET, ERROR, DELAY_REQUEST, DELAY_RESPONSE, STALL_RESPONSE ->
-                visitor.accept(path);
             case CRASH_MID_RESPONSE ->
                 attempt.node().getChildren().forEach(handler -> visitCuts(handler, path, visitor));
             case STATUS ->
                 FaultKind.OFFERED_STATUSES.forEach(status -> visitor.accept(path + FaultKind.STEP_SEPARATOR + status));
-            case OUTAGE -> visitor.accept(SpanNames.getServiceName(rpc.instance()));
-            case PARTITION -> {
-                String caller = attempt.instance() == null ? findRootCaller(attempt.node()) : attempt.instance();
-                if (caller != null) {
-                    visitor.accept(getLink(caller, rpc.instance()));
-                }
-            }
             case CRASH_DURING -> {
                 if (attempt.node().getChildren().stream().anyMatch(handler -> !isTruncated(handler))) {
                     visitor.accept(path);
@@ -115,7 +114,25 @@ public final class InjectionPoints {
                             .forEach(step -> visitor.accept(path + FaultKind.STEP_SEPARATOR + step.getName()));
                 }
             }
+            default -> {
+                String subject = kind.getSelector().findSubject(address);
+                if (subject != null
+                        && (kind != FaultKind.SERVICE_DELAY || rpc.destination().serviceDelayMs() > 0)) {
+                    visitor.accept(subject);
+                }
+            }
         }
+    }
+
+    /** Returns the address of an attempt. {@code callerInstance} is null for the client. */
+    static AttemptAddress createAddress(@Nullable String path, @Nullable String callerInstance, SpanKind.Rpc rpc) {
+        return new AttemptAddress(
+                path,
+                rpc.instance(),
+                SpanNames.getServiceName(rpc.instance()),
+                callerInstance == null ? null : getLink(callerInstance, rpc.instance()),
+                rpc.destination().zone(),
+                rpc.destination().host());
     }
 
     /** A cut after the first message is {@code crash-during}, and a cut after the last would lose no message. */

@@ -32,6 +32,15 @@ public final class RootVerdict {
 
     /** @param path the spans through which {@code cause} was traced, from the root down */
     static Cause refineCause(Cause cause, List<TraceNode> path) {
+        List<Cause> bounds = BoundCauses.listExceededBounds(path.get(0));
+        if (!bounds.isEmpty() && path.get(0).getResult().equals(Results.BOUND_EXCEEDED)) {
+            return BoundCauses.addBounds(bounds.get(0), bounds.subList(1, bounds.size()));
+        }
+        return BoundCauses.addBounds(
+                addRootResult(BoundCauses.refineRejection(cause, path.get(path.size() - 1)), path), bounds);
+    }
+
+    private static Cause addRootResult(Cause cause, List<TraceNode> path) {
         String result = path.get(0).getResult();
         if (path.size() == 1 || result.startsWith(Results.ENTRY_PREFIX)) {
             return ExceededMaximum.addCounter(cause, result);

@@ -5,7 +5,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultEffect;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
 
@@ -23,42 +25,49 @@ final class SpanChecks {
 
     private final boolean attributesTraced;
     private final boolean hasStubs;
-    private final Set<String> crashedInstances;
-    private final Set<String> hungInstances;
-    private final Set<String> downServices;
-    private final Set<String> partitionedLinks;
+
+    private final boolean isStructured;
+
+    /** {@link RpcScope} matches the other faults, without building paths. */
+    private final FaultSet nonPathFaults;
 
     SpanChecks(Experiment experiment, Evidence evidence, boolean hasStubs) {
         this.hasStubs = hasStubs;
         this.experiment = experiment;
         this.attributesTraced = evidence.attributesTraced();
-        crashedInstances = experiment.faults().collectSubjects(FaultKind.CRASH);
-        hungInstances = experiment.faults().collectSubjects(FaultKind.HANG);
-        downServices = experiment.faults().collectSubjects(FaultKind.OUTAGE);
-        partitionedLinks = experiment.faults().collectSubjects(FaultKind.PARTITION);
+        isStructured = evidence.structured();
+        nonPathFaults = experiment.faults().withoutPathFaults();
         hasMidRunCrash = experiment.faults().hasMidRunCrash();
     }
 
     /** Returns whether the request reaches an instance that was up at the start of the run. */
     boolean isDelivered(SpanNode node, SpanKind.Rpc rpc) {
-        return !isRequestDropped(node) && !isDownFromStart(rpc) && node.scope.findInjectedStatus() == null;
+        return !isRequestDropped(node, rpc)
+                && !hasNonPathEffect(FaultEffect.REFUSED, node, rpc)
+                && findInjectedResult(node, rpc) == null;
     }
 
-    private boolean isRequestDropped(SpanNode node) {
-        return node.scope.hasFault(FaultKind.DROP_REQUEST)
-                || hungInstances.contains(node.scope.getInstance())
-                || node.scope.crossesLink(partitionedLinks)
-                || (!partitionedLinks.isEmpty() && isPartitionedFromRoot(node));
+    private boolean isRequestDropped(SpanNode node, SpanKind.Rpc rpc) {
+        return node.scope.hasFault(FaultKind.DROP_REQUEST) || hasNonPathEffect(FaultEffect.REQUEST_LOST, node, rpc);
     }
 
-    private boolean isPartitionedFromRoot(SpanNode node) {
-        String caller = InjectionPoints.findRootCaller(node);
-        return caller != null && partitionedLinks.contains(InjectionPoints.getLink(caller, node.scope.getInstance()));
+    /** Returns the answer that a fault gives instead of the handler, or null. Only evidence without structure has statuses. */
+    private @Nullable String findInjectedResult(SpanNode node, SpanKind.Rpc rpc) {
+        String status = node.scope.findInjectedStatus();
+        return (status != null && isStructured) || hasNonPathEffect(FaultEffect.ERROR_RESPONSE, node, rpc)
+                ? Results.ERROR
+                : status;
     }
 
-    private boolean isDownFromStart(SpanKind.Rpc rpc) {
-        return crashedInstances.contains(rpc.instance())
-                || (!downServices.isEmpty() && downServices.contains(SpanNames.getServiceName(rpc.instance())));
+    private boolean hasNonPathEffect(FaultEffect effect, SpanNode node, SpanKind.Rpc rpc) {
+        if (!nonPathFaults.hasEffect(effect)) {
+            return false;
+        }
+        String caller = node.scope.getCallerInstance();
+        return nonPathFaults.hasEffect(
+                effect,
+                InjectionPoints.createAddress(
+                        null, caller.isEmpty() ? InjectionPoints.findRootCaller(node) : caller, rpc));
     }
 
     /** Returns what is wrong with {@code node}, or null. The scope of an rpc span is its own. */
@@ -86,6 +95,14 @@ final class SpanChecks {
         if (kind instanceof SpanKind.Deadline) {
             return childCount == 1 ? null : "a deadline span without exactly one child";
         }
+        if (!isStructured && (kind instanceof SpanKind.Bulkhead || kind instanceof SpanKind.RunTest)) {
+            return "a bulkhead or run_test span, but is not marked as structured";
+        }
+        if (kind instanceof SpanKind.Bulkhead) {
+            return childCount == 1 || (childCount == 0 && node.getResult().equals(Results.UNAVAILABLE))
+                    ? null
+                    : "a bulkhead span that is neither a rejection nor has exactly one child";
+        }
         if (childCount > 0) {
             return "children under a counter or attribute span";
         }
@@ -102,9 +119,9 @@ final class SpanChecks {
             return null;
         }
         String result = node.getResult();
-        boolean isRequestDropped = isRequestDropped(node);
-        boolean isCrashed = isDownFromStart(rpc);
-        String injectedStatus = node.scope.findInjectedStatus();
+        boolean isRequestDropped = isRequestDropped(node, rpc);
+        boolean isCrashed = hasNonPathEffect(FaultEffect.REFUSED, node, rpc);
+        String injectedStatus = findInjectedResult(node, rpc);
         if (injectedStatus != null && !isRequestDropped && !isCrashed) {
             return node.children.isEmpty() && (result.equals(injectedStatus) || isNetworkResult(result))
                     ? null
@@ -127,6 +144,11 @@ final class SpanChecks {
         SpanNode handler = node.children.get(0);
         if (node.children.size() > 1 || !(handler.getKind() instanceof SpanKind.Internal)) {
             return "an rpc span whose children are not one internal span";
+        }
+        if (!isNetworkResult(result)
+                && node.getEndMs() - handler.getEndMs() < rpc.destination().serviceDelayMs()
+                && hasNonPathEffect(FaultEffect.RESPONSE_DELAYED, node, rpc)) {
+            return "a response that arrived before the end of its injected delay";
         }
         return result.equals(handler.getResult()) || isNetworkResult(result)
                 ? null

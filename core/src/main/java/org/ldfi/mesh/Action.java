@@ -1,5 +1,6 @@
 package org.ldfi.mesh;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,53 @@ public sealed interface Action {
             @Nullable Integer replica,
             @Nullable CounterLimit retryBudget,
             @Nullable CounterLimit circuitBreaker,
-            @Nullable Integer hedgeDelayMs)
+            @Nullable Integer hedgeDelayMs,
+            BackoffGrowth backoffGrowth,
+            @Nullable Bulkhead bulkhead)
             implements Action {
         public static final int DEFAULT_TIMEOUT_MS = 1000;
 
         public Call {
             retryOn = Result.copySet(retryOn);
+        }
+
+        /** Creates a call with a constant backoff and no bulkhead. */
+        public Call(
+                String service,
+                String endpoint,
+                int attempts,
+                int timeoutMs,
+                int backoffMs,
+                Set<Result> retryOn,
+                boolean failover,
+                @Nullable Integer replica,
+                @Nullable CounterLimit retryBudget,
+                @Nullable CounterLimit circuitBreaker,
+                @Nullable Integer hedgeDelayMs) {
+            this(
+                    service,
+                    endpoint,
+                    attempts,
+                    timeoutMs,
+                    backoffMs,
+                    retryOn,
+                    failover,
+                    replica,
+                    retryBudget,
+                    circuitBreaker,
+                    hedgeDelayMs,
+                    BackoffGrowth.NONE,
+                    null);
+        }
+
+        /** Returns the delay before the retry with {@code retryIndex}, which is 0 for the second attempt. */
+        public int computeBackoffMs(int retryIndex) {
+            return backoffGrowth
+                    .multiplier()
+                    .pow(retryIndex)
+                    .multiply(BigDecimal.valueOf(backoffMs))
+                    .min(BigDecimal.valueOf(backoffGrowth.maxMs()))
+                    .intValue();
         }
 
         /** Returns {@code SERVICE.ENDPOINT}. */
@@ -51,4 +93,16 @@ public sealed interface Action {
 
     /** The value of {@code counter} at which a retry budget is exhausted or a circuit breaker is open. */
     record CounterLimit(String counter, int limit) {}
+
+    /** Each backoff is {@code multiplier} times the previous one, up to {@code maxMs}. */
+    record BackoffGrowth(BigDecimal multiplier, int maxMs) {
+        public static final BackoffGrowth NONE = new BackoffGrowth(BigDecimal.ONE, MeshLimits.MAX_NUMBER);
+
+        public BackoffGrowth {
+            multiplier = new BigDecimal(multiplier.stripTrailingZeros().toPlainString());
+        }
+    }
+
+    /** Rejects a call while {@code maxConcurrentCalls} calls with a bulkhead of this name are open. */
+    record Bulkhead(String name, int maxConcurrentCalls) {}
 }

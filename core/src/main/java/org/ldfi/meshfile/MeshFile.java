@@ -1,7 +1,9 @@
 package org.ldfi.meshfile;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.MeshDocument;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,27 +25,42 @@ public final class MeshFile {
 
     /** Parses a file that a user supplies: as {@link #parse}, and it also refuses a misspelt counter. */
     public static Mesh parseInput(String text, String sourceName) {
+        return parseInputDocument(text, sourceName).selectFlow(null);
+    }
+
+    /** As {@link #parseInput}, with every flow and scope. */
+    public static MeshDocument parseInputDocument(String text, String sourceName) {
         CounterNames counterNames = new CounterNames();
-        Mesh mesh = new MeshReader(counterNames).readMesh(YamlTreeBuilder.parse(text, sourceName));
+        MeshDocument document = new MeshReader(YamlTreeBuilder.parse(text, sourceName), counterNames).readDocument();
         counterNames.checkTestedNames();
-        return mesh;
+        return document;
     }
 
     /**
-     * Parses any mesh that can run, such as the one that a stored campaign has pinned. Error messages start with
+     * Parses any mesh with one flow that can run, such as the one that a stored campaign has pinned. Error messages start with
      * {@code sourceName}.
      */
     public static Mesh parse(String text, String sourceName) {
-        return new MeshReader(new CounterNames()).readMesh(YamlTreeBuilder.parse(text, sourceName));
+        return parseDocument(text, sourceName).selectFlow(null);
+    }
+
+    /** As {@link #parse}, with every flow and scope. */
+    public static MeshDocument parseDocument(String text, String sourceName) {
+        return new MeshReader(YamlTreeBuilder.parse(text, sourceName), new CounterNames()).readDocument();
     }
 
     /** Returns YAML that parses to an equal mesh. */
     public static String formatYaml(Mesh mesh) {
-        return new Dump(DumpSettings.builder().setWidth(LINE_WIDTH).build()).dumpToString(MeshWriter.toTree(mesh));
+        return formatYaml(new MeshDocument(List.of(mesh), List.of()));
+    }
+
+    /** Returns YAML that parses to an equal document. */
+    public static String formatYaml(MeshDocument document) {
+        return new Dump(DumpSettings.builder().setWidth(LINE_WIDTH).build()).dumpToString(MeshWriter.toTree(document));
     }
 
     /** Returns compact JSON for a content digest: comments, layout, anchors and explicit defaults do not change it. */
     public static String formatJson(Mesh mesh) {
-        return JsonMapper.shared().writeValueAsString(MeshWriter.toTree(mesh));
+        return JsonMapper.shared().writeValueAsString(MeshWriter.toTree(new MeshDocument(List.of(mesh), List.of())));
     }
 }

@@ -8,9 +8,12 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Action;
+import org.ldfi.mesh.CampaignScope;
 import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Expectation;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.MeshDocument;
+import org.ldfi.mesh.MeshLimits;
 import org.ldfi.mesh.Result;
 import org.ldfi.mesh.Rule;
 import org.ldfi.mesh.Step;
@@ -46,18 +49,64 @@ final class MeshWriter {
         return values.stream().map(converter).collect(Collectors.toList());
     }
 
-    static Map<String, Object> toTree(Mesh mesh) {
+    private MeshWriter putStrings(String key, List<String> values) {
+        return putList(key, values, value -> value);
+    }
+
+    static Map<String, Object> toTree(MeshDocument document) {
+        Mesh mesh = document.flows().get(0);
         MeshWriter services = new MeshWriter();
         mesh.services().forEach(service -> services.put(service.name(), convertService(service)));
-        List<Request> requests = mesh.requests().equals(List.of(Request.EMPTY)) ? List.of() : mesh.requests();
-        return new MeshWriter()
-                .put("version", Mesh.FORMAT_VERSION)
+        MeshWriter root = new MeshWriter()
+                .put("version", mesh.version())
                 .putUnlessDefault("network_latency_ms", mesh.networkLatencyMs(), Mesh.DEFAULT_NETWORK_LATENCY_MS)
-                .put("entry", convertStep(mesh.entry()))
-                .putUnlessDefault("expect", convertExpectation(mesh.expectation()), Map.of())
+                .putUnlessDefault("service_delay_ms", mesh.serviceDelayMs(), Mesh.DEFAULT_SERVICE_DELAY_MS)
+                .putStrings("zones", mesh.zones());
+        MeshWriter flows = new MeshWriter();
+        for (Mesh flowMesh : document.flows()) {
+            Mesh.Flow flow = flowMesh.flow();
+            if (flow == null) {
+                root.putEntry(flowMesh);
+            } else {
+                flows.put(
+                        flow.name(),
+                        new MeshWriter()
+                                .put("owner", flow.owner())
+                                .putEntry(flowMesh)
+                                .putRequests(flowMesh)
+                                .entries);
+            }
+        }
+        MeshWriter scopes = new MeshWriter();
+        document.scopes().forEach(scope -> scopes.put(scope.name(), convertScope(scope)));
+        root.putUnlessDefault("flows", flows.entries, Map.of())
+                .putUnlessDefault("scopes", scopes.entries, Map.of())
                 .putUnlessDefault("telemetry", convertTelemetry(mesh.telemetry()), Map.of())
-                .put("services", services.entries)
-                .putList("requests", requests, request -> new LinkedHashMap<>(request.attributes()))
+                .put("services", services.entries);
+        return (mesh.flow() == null ? root.putRequests(mesh) : root).entries;
+    }
+
+    private MeshWriter putEntry(Mesh mesh) {
+        return put("entry", convertStep(mesh.entry()))
+                .putUnlessDefault("expect", convertExpectation(mesh.expectation()), Map.of())
+                .putOptional(
+                        "critical", mesh.expectation().criticalServices(), names -> convertList(names, name -> name));
+    }
+
+    private MeshWriter putRequests(Mesh mesh) {
+        List<Request> requests = mesh.requests().equals(List.of(Request.EMPTY)) ? List.of() : mesh.requests();
+        return putList("requests", requests, request -> new LinkedHashMap<>(request.attributes()));
+    }
+
+    private static Object convertScope(CampaignScope scope) {
+        return new MeshWriter()
+                .putStrings("flows", scope.flows())
+                .put("given", scope.given())
+                .putStrings("fault_kinds", scope.faultKinds())
+                .putStrings("include", scope.include())
+                .putStrings("exclude", scope.exclude())
+                .put("max_faults", scope.maxFaults())
+                .put("max_crashes", scope.maxCrashes())
                 .entries;
     }
 
@@ -71,6 +120,8 @@ final class MeshWriter {
         return new MeshWriter()
                 .putResults("results", expectation.results(), Expectation.DEFAULT.results())
                 .putUnlessDefault("counters", counters.entries, Map.of())
+                .put("max_latency_ms", expectation.maxLatencyMs())
+                .putUnlessDefault("max_attempts", new LinkedHashMap<>(expectation.maxAttempts()), Map.of())
                 .entries;
     }
 
@@ -97,7 +148,11 @@ final class MeshWriter {
             endpoints.put(endpoint.name(), writer.entries);
         }
         return new MeshWriter()
+                .put("owner", service.owner())
                 .putUnlessDefault("replicas", service.replicas(), 1)
+                .putUnlessDefault("critical", service.isCritical(), false)
+                .putStrings("zones", service.zones())
+                .putStrings("hosts", service.hosts())
                 .put("endpoints", endpoints.entries)
                 .entries;
     }
@@ -134,10 +189,20 @@ final class MeshWriter {
         putUnlessDefault("attempts", call.attempts(), 1)
                 .putUnlessDefault("timeout_ms", call.timeoutMs(), Action.Call.DEFAULT_TIMEOUT_MS)
                 .putUnlessDefault("backoff_ms", call.backoffMs(), 0)
+                .putUnlessDefault(
+                        "backoff_multiplier", call.backoffGrowth().multiplier().doubleValue(), 1.0)
+                .putUnlessDefault("max_backoff_ms", call.backoffGrowth().maxMs(), MeshLimits.MAX_NUMBER)
                 .putResults("retry_on", call.retryOn(), Result.FAILURES)
                 .putUnlessDefault("failover", call.failover(), true)
                 .put("replica", call.replica())
                 .put("hedge_delay_ms", call.hedgeDelayMs())
+                .putOptional(
+                        "bulkhead",
+                        call.bulkhead(),
+                        bulkhead -> new MeshWriter()
+                                .put("name", bulkhead.name())
+                                .put("max_concurrent_calls", bulkhead.maxConcurrentCalls())
+                                .entries)
                 .putOptional("retry_budget", call.retryBudget(), limit -> convertLimit(limit, "limit"))
                 .putOptional("circuit_breaker", call.circuitBreaker(), limit -> convertLimit(limit, "threshold"));
     }

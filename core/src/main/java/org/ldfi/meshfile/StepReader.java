@@ -1,5 +1,6 @@
 package org.ldfi.meshfile;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -21,6 +22,7 @@ import org.ldfi.mesh.Step;
 final class StepReader {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]+");
     private static final Pattern STEP_NAME = Pattern.compile("[A-Za-z0-9_.-]+");
+    private static final Pattern MULTIPLIER = Pattern.compile("[1-9][0-9]{0,2}(\\.[0-9]{1,9})?");
     private static final List<String> RESULT_LABELS =
             Arrays.stream(Result.values()).map(Result::getLabel).toList();
     private static final List<String> ACTION_KEYS = List.of("call", "parallel", "increment");
@@ -35,7 +37,10 @@ final class StepReader {
             "replica",
             "retry_budget",
             "circuit_breaker",
-            "hedge_delay_ms");
+            "hedge_delay_ms",
+            "backoff_multiplier",
+            "max_backoff_ms",
+            "bulkhead");
     private static final List<String> PARALLEL_KEYS = List.of("min_success", "rules", "race");
     private static final String[] ALL_KEYS = Stream.of(ACTION_KEYS, COMMON_KEYS, CALL_KEYS, PARALLEL_KEYS)
             .flatMap(List::stream)
@@ -43,12 +48,14 @@ final class StepReader {
 
     private final Map<String, Integer> replicasByEndpoint;
     private final CounterNames counters;
+    private final FormatVersion version;
     private final Map<String, Integer> linesByStepName = new HashMap<>();
     private final List<CallGraph.Edge> calls = new ArrayList<>();
     private int stepCount;
 
     /** {@code replicasByEndpoint} has the replica count for each {@code SERVICE.ENDPOINT} of the mesh. */
-    StepReader(Map<String, Integer> replicasByEndpoint, CounterNames counters) {
+    StepReader(Map<String, Integer> replicasByEndpoint, CounterNames counters, FormatVersion version) {
+        this.version = version;
         this.counters = counters;
         this.replicasByEndpoint = replicasByEndpoint;
     }
@@ -63,7 +70,7 @@ final class StepReader {
 
     Step readStep(YamlNode node) {
         String actionKey = readActionKey(node);
-        String name = node.readOptional("name", value -> readName(value, STEP_NAME));
+        String name = node.readOptional("name", StepReader::readDottedName);
         if (name == null && actionKey.equals("call")) {
             name = node.getValue("call").asString();
         }
@@ -114,6 +121,7 @@ final class StepReader {
             throw targetNode.createUnknownError("endpoint", replicasByEndpoint.keySet());
         }
         calls.add(new CallGraph.Edge(stepName, targetNode));
+        version.checkVersion2Keys(node, "backoff_multiplier", "max_backoff_ms", "bulkhead");
         if (node.findValue("hedge_delay_ms") != null) {
             rejectKeys(node, "'hedge_delay_ms'", List.of("backoff_ms", "retry_budget", "circuit_breaker"));
         }
@@ -129,7 +137,33 @@ final class StepReader {
                 node.readOptional("replica", value -> value.asInteger(0, replicas - 1)),
                 node.readOptional("retry_budget", value -> readCounterLimit(value, "limit")),
                 node.readOptional("circuit_breaker", value -> readCounterLimit(value, "threshold")),
-                node.readOptional("hedge_delay_ms", StepReader::readNumber));
+                node.readOptional("hedge_delay_ms", StepReader::readNumber),
+                readBackoffGrowth(node),
+                node.readOptional("bulkhead", StepReader::readBulkhead));
+    }
+
+    private static Action.BackoffGrowth readBackoffGrowth(YamlNode node) {
+        if (node.readOrDefault("backoff_ms", StepReader::readNumber, 0) == 0) {
+            rejectKeys(node, "a 'backoff_ms' that is absent or 0", List.of("backoff_multiplier", "max_backoff_ms"));
+            return Action.BackoffGrowth.NONE;
+        }
+        return new Action.BackoffGrowth(
+                node.readOrDefault("backoff_multiplier", StepReader::readMultiplier, BigDecimal.ONE),
+                node.readOrDefault("max_backoff_ms", StepReader::readNumber, MeshLimits.MAX_NUMBER));
+    }
+
+    private static BigDecimal readMultiplier(YamlNode node) {
+        if (!MULTIPLIER.matcher(node.asString()).matches()) {
+            throw node.createError(
+                    "'backoff_multiplier' must be a decimal number of at least 1 and below 1000, with at most 9 decimal places, but is "
+                            + YamlNode.quote(node.asString()));
+        }
+        return new BigDecimal(node.asString());
+    }
+
+    private static Action.Bulkhead readBulkhead(YamlNode node) {
+        node.checkKeys("name", "max_concurrent_calls");
+        return new Action.Bulkhead(readName(node.getValue("name")), readNumber(node.getValue("max_concurrent_calls")));
     }
 
     private Action.Parallel readParallel(YamlNode node) {
@@ -145,7 +179,7 @@ final class StepReader {
         return new Action.Parallel(branches, minSuccess, readRules(node, branches), isRace);
     }
 
-    private static void rejectKeys(YamlNode node, String feature, List<String> keys) {
+    static void rejectKeys(YamlNode node, String feature, List<String> keys) {
         node.asMapping().forEach((key, entry) -> {
             if (keys.contains(key)) {
                 throw entry.key().createError("key '" + key + "' cannot be combined with " + feature);
@@ -220,13 +254,18 @@ final class StepReader {
         return Result.values()[index];
     }
 
-    private static int readNumber(YamlNode node) {
+    static int readNumber(YamlNode node) {
         return node.asInteger(0, MeshLimits.MAX_NUMBER);
     }
 
     /** Reads the name of a service, endpoint or counter. */
     static String readName(YamlNode node) {
         return readName(node, NAME);
+    }
+
+    /** Reads the name of a step, zone or host. */
+    static String readDottedName(YamlNode node) {
+        return readName(node, STEP_NAME);
     }
 
     private static String readName(YamlNode node, Pattern pattern) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** An immutable set of faults, sorted by id. Sets are ordered by size, then by their faults. */
 public record FaultSet(List<Fault> faults) implements Comparable<FaultSet> {
@@ -54,6 +55,40 @@ public record FaultSet(List<Fault> faults) implements Comparable<FaultSet> {
             }
         }
         return subjects;
+    }
+
+    public boolean hasEffect(FaultEffect effect) {
+        for (int index = 0; index < faults.size(); index++) {
+            if (faults.get(index).kind().getEffect() == effect) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a fault with {@code effect} selects the attempt at {@code address}. */
+    public boolean hasEffect(FaultEffect effect, AttemptAddress address) {
+        for (int index = 0; index < faults.size(); index++) {
+            Fault fault = faults.get(index);
+            if (fault.kind().getEffect() == effect
+                    && fault.getLocation().equals(fault.kind().getSelector().findSubject(address))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the faults whose selector is not a path. */
+    public FaultSet withoutPathFaults() {
+        return new FaultSet(
+                faults.stream().filter(fault -> !fault.kind().isOnAttempt()).toList());
+    }
+
+    public FaultSet withAll(FaultSet other) {
+        return other.faults.isEmpty()
+                ? this
+                : new FaultSet(
+                        Stream.concat(faults.stream(), other.faults.stream()).toList());
     }
 
     public int countCrashes() {

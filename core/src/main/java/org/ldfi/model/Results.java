@@ -23,6 +23,10 @@ public final class Results {
     /** The root's result if a counter of a mesh is outside its bounds, and the evidence shows no counters. */
     public static final String FINAL_CHECK_FAILED = "final check failed";
 
+    /** The root's result if the first thing that fails in a mesh is {@code max_attempts} or {@code max_latency_ms}. */
+    public static final String BOUND_EXCEEDED = "bound exceeded";
+
+    public static final String ERROR = "error";
     public static final String OK = "ok";
     public static final String TIMEOUT = "timeout";
     public static final String UNAVAILABLE = "unavailable";

@@ -1,6 +1,7 @@
 package org.ldfi.model;
 
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A span's kind, with the fields that belong to that kind. */
@@ -21,7 +22,9 @@ public sealed interface SpanKind {
             long timeoutMs,
             long latencyMs,
             @Nullable String input,
-            @Nullable String endpoint) implements SpanKind {
+            @Nullable String endpoint,
+            Destination destination)
+            implements SpanKind {
         /** The timeout and the latency of plain evidence, which does not know how the caller is configured. */
         public static final long NOT_REPORTED = 0;
 
@@ -29,8 +32,16 @@ public sealed interface SpanKind {
             this(instance, timeoutMs, latencyMs, input, null);
         }
 
+        public Rpc(String instance, long timeoutMs, long latencyMs, @Nullable String input, @Nullable String endpoint) {
+            this(instance, timeoutMs, latencyMs, input, endpoint, Destination.NONE);
+        }
+
         public Rpc withEndpoint(@Nullable String newEndpoint) {
-            return new Rpc(instance, timeoutMs, latencyMs, input, newEndpoint);
+            return new Rpc(instance, timeoutMs, latencyMs, input, newEndpoint, destination);
+        }
+
+        public Rpc withoutDestination() {
+            return new Rpc(instance, timeoutMs, latencyMs, input, endpoint);
         }
 
         public static Rpc ofPlain(String instance, @Nullable String input) {
@@ -55,6 +66,29 @@ public sealed interface SpanKind {
             @Nullable String failureResult) implements SpanKind {
         /** A child that the race may start. */
         public record Branch(String name, long offsetMs) {}
+    }
+
+    /**
+     * Ends with its only child. While {@code maxConcurrentCalls} admitted spans with its {@code key} are open, it has no child, and ends at once
+     * with {@code unavailable}. docs/fault-kinds.md defines the order of simultaneous spans.
+     */
+    record Bulkhead(String key, int maxConcurrentCalls) implements SpanKind {}
+
+    /** A child of the root that compares a measure of the whole run with {@code atLeast}, after all work has ended. */
+    record RunTest(Measure measure, List<String> services, int atLeast) implements SpanKind {
+        /** A number that follows from a run's other spans and its faults. */
+        public enum Measure {
+            /** The {@code rpc} spans whose callee is one of the services. */
+            ATTEMPTS,
+            /** The duration of the root's first child. */
+            ENTRY_LATENCY_MS,
+            /** Those {@link #ATTEMPTS} that a fault with {@link FaultSelector#SERVICE} selects. */
+            SERVICE_FAULT_ATTEMPTS;
+
+            public String getLabel() {
+                return name().toLowerCase(Locale.ROOT);
+            }
+        }
     }
 
     /** Adds 1 to a shared counter. */

@@ -1,8 +1,9 @@
 package org.ldfi.oracle;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.ldfi.model.CodePointOrder;
 import org.ldfi.model.FaultFilter;
@@ -32,10 +33,22 @@ public record ExhaustiveSearch(
 
     /** @throws java.util.concurrent.CancellationException if the calling thread is interrupted */
     public Answer findFailingSets(long seed, Request request) {
-        Traversal traversal = new Traversal(this, seed, request);
-        traversal.runAllSizes();
-        List<FaultSet> sets = new ArrayList<>(traversal.getFailingSets());
-        sets.sort(Comparator.comparing(FaultSet::toString, CodePointOrder::compare));
-        return new Answer(sets, traversal.getExperimentCount());
+        return findFailingSets(seed, request, List.of(FaultSet.EMPTY));
+    }
+
+    /**
+     * Repeats the search for each of {@code givenSets}, whose faults are in every run and in every reported set. They count toward neither
+     * {@code maxFaults} nor {@code maxCrashes}, and a reported set is minimal among the supersets of its given set.
+     */
+    public Answer findFailingSets(long seed, Request request, List<FaultSet> givenSets) {
+        Set<FaultSet> sets = new TreeSet<>(Comparator.comparing(FaultSet::toString, CodePointOrder::compare));
+        long experimentCount = 0;
+        for (FaultSet given : givenSets) {
+            Traversal traversal = new Traversal(this, seed, request, given);
+            traversal.runAllSizes();
+            traversal.getFailingSets().forEach(set -> sets.add(set.withAll(given)));
+            experimentCount += traversal.getExperimentCount();
+        }
+        return new Answer(List.copyOf(sets), experimentCount);
     }
 }

@@ -34,6 +34,7 @@ final class Traversal {
     private final ExhaustiveSearch search;
     private final long seed;
     private final Request request;
+    private final FaultSet given;
     private final Predicate<Fault> isInScope;
     private final Set<FaultSet> failingSets = ConcurrentHashMap.newKeySet();
     private final LongAdder experimentCount = new LongAdder();
@@ -46,11 +47,12 @@ final class Traversal {
 
     private Iterator<Extension> extensions = List.<Extension>of().iterator();
 
-    Traversal(ExhaustiveSearch search, long seed, Request request) {
+    Traversal(ExhaustiveSearch search, long seed, Request request, FaultSet given) {
+        this.given = given;
         this.search = search;
         this.seed = seed;
         this.request = request;
-        this.isInScope = search.filter().toPredicate();
+        this.isInScope = search.filter().toPredicate().and(fault -> !given.contains(fault));
     }
 
     void runAllSizes() {
@@ -148,7 +150,7 @@ final class Traversal {
     }
 
     private void runSet(RetryingRunner runner, FaultSet set) {
-        JudgedRun run = runner.runExperiment(new Experiment(seed, request, set));
+        JudgedRun run = runner.runExperiment(new Experiment(seed, request, set.withAll(given)));
         experimentCount.increment();
         if (!run.passed()) {
             failingSets.add(set);

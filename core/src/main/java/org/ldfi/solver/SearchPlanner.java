@@ -3,6 +3,7 @@ package org.ldfi.solver;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.ModeledFeatures;
 import org.ldfi.model.FaultKind;
 import org.ldfi.solver.SearchOptions.Mode;
 import org.ldfi.solver.TargetProfile.EvidenceKind;
@@ -50,12 +51,17 @@ public final class SearchPlanner {
 
     /** Returns the search that runs before the profile is known. Starting guarded saves structured targets a round. */
     Choice chooseFirstSearch() {
-        return Choice.of(options.mode() == Mode.WHOLE_RUN ? Mode.WHOLE_RUN : Mode.GUARDED);
+        return Choice.of(needsWholeRun() ? Mode.WHOLE_RUN : Mode.GUARDED);
+    }
+
+    private boolean needsWholeRun() {
+        return options.mode() == Mode.WHOLE_RUN
+                || !ModeledFeatures.includesKinds(options.filter().kinds());
     }
 
     /** Returns the search of a target that keeps the promises of {@code profile}. */
     public Choice chooseSearch(TargetProfile profile) {
-        if (options.mode() == Mode.WHOLE_RUN || profile.evidenceKind() == EvidenceKind.REAL_TIME) {
+        if (needsWholeRun() || profile.evidenceKind() == EvidenceKind.REAL_TIME) {
             return Choice.of(Mode.WHOLE_RUN);
         }
         if (profile.evidenceKind() == EvidenceKind.STRUCTURED) {

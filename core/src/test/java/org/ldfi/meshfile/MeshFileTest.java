@@ -114,7 +114,7 @@ class MeshFileTest {
         String valid = createMesh("increment: c");
 
         assertRefused("# nothing\n", "m.yaml:1: the file is empty");
-        assertRefused(valid.replace("version: 1", "version: 2\nfuture: true"), "m.yaml:1: unknown version '2'");
+        assertRefused(valid.replace("version: 1", "version: 3\nfuture: true"), "m.yaml:1: unknown version '3'");
         assertRefused(valid.replace("version: 1\n", ""), "lacks the required key 'version'");
         assertRefused(
                 valid.replace("{call: a.get}", "{increment: c}"), "m.yaml:2: 'entry' lacks the required key 'call'");

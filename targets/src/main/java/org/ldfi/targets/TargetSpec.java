@@ -1,6 +1,7 @@
 package org.ldfi.targets;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.nio.charset.StandardCharsets;
@@ -14,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.MeshDocument;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.meshfile.TextFile;
 import org.ldfi.model.FaultKind;
@@ -82,19 +85,50 @@ public sealed interface TargetSpec {
         }
     }
 
-    /** The text of a mesh file, which runs on the emulator. {@code sourceName} appears in messages. */
-    record MeshText(String sourceName, String text) implements TargetSpec {
+    /**
+     * The text of a mesh file, which runs on the emulator. {@code sourceName} appears in messages.
+     *
+     * @param flow null for the file's only flow
+     * @param serviceDelayMs null for that of the file
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record MeshText(
+            String sourceName,
+            String text,
+            @Nullable String flow,
+            @Nullable Integer serviceDelayMs) implements TargetSpec {
         /** A command needs the mesh for its emulator, its digest and its reports, and a large one takes a second to parse. */
-        private static final Map<MeshText, Mesh> PARSED_MESHES = Collections.synchronizedMap(new WeakHashMap<>());
+        private static final Map<MeshText, MeshDocument> PARSED_MESHES =
+                Collections.synchronizedMap(new WeakHashMap<>());
+
+        public MeshText(String sourceName, String text) {
+            this(sourceName, text, null, null);
+        }
 
         public static MeshText read(Path file) {
-            MeshText spec = new MeshText(file.toString(), MeshFile.readText(file));
-            PARSED_MESHES.put(spec, MeshFile.parseInput(spec.text, spec.sourceName));
+            return read(file, null, null);
+        }
+
+        public static MeshText read(Path file, @Nullable String flow, @Nullable Integer serviceDelayMs) {
+            MeshText spec = new MeshText(file.toString(), MeshFile.readText(file), flow, serviceDelayMs);
+            PARSED_MESHES.put(spec, MeshFile.parseInputDocument(spec.text, spec.sourceName));
             return spec;
         }
 
+        public MeshDocument parseDocument() {
+            return PARSED_MESHES.computeIfAbsent(this, key -> MeshFile.parseDocument(text, sourceName));
+        }
+
+        /** Returns the selected flow. */
         public Mesh parseMesh() {
-            return PARSED_MESHES.computeIfAbsent(this, key -> MeshFile.parse(text, sourceName));
+            Mesh mesh = parseDocument().selectFlow(flow);
+            return serviceDelayMs == null ? mesh : mesh.withServiceDelayMs(serviceDelayMs);
+        }
+
+        @Override
+        @JsonIgnore
+        public OfferedKinds getOfferedKinds() {
+            return parseMesh().getOfferedKinds();
         }
 
         @Override

@@ -70,6 +70,10 @@ public final class CauseSentence {
                                     ? "in the middle"
                                     : "after message " + fault.getParameter())
                             + " of its response");
+                case ZONE_OUTAGE -> downNames.add("zone " + subject);
+                case HOST_OUTAGE -> downNames.add("host " + subject);
+                case SERVICE_ERROR -> clauses.add(subject + " answers every request with an error");
+                case SERVICE_DELAY -> clauses.add(subject + " responds late");
                 case HANG -> clauses.add(subject + " hangs");
                 case PARTITION -> clauses.add(subject.replaceFirst(">", " cannot reach "));
                 case CRASH_DURING -> clauses.add("the callee of " + attempt + " crashes before it responds");
@@ -122,6 +126,8 @@ public final class CauseSentence {
         }
         return switch (mechanism) {
             case FailurePath.NO_ATTEMPT_SUCCEEDED -> "every attempt of call " + cause.subject() + location + " fails";
+            case FailurePath.TOO_MANY_ATTEMPTS, FailurePath.TOO_SLOW -> finding.reason();
+            case FailurePath.BULKHEAD_FULL -> "the bulkhead " + cause.subject() + " rejects a call" + location;
             case FailurePath.DEADLINE_EXCEEDED -> cause.subject() + location + " exceeds its deadline";
             case FailurePath.LIMIT_REACHED ->
                 "a call" + location + " gives up because the shared counter " + cause.subject() + " is at its limit";

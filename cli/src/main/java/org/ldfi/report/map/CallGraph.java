@@ -46,21 +46,12 @@ public final class CallGraph {
     /** Returns the service that {@code fault} makes unreachable, unless no trace has shown the fault's call. */
     public Optional<String> findService(Fault fault) {
         String subject = fault.subject();
-        return switch (fault.kind()) {
-            case CRASH, HANG -> Optional.of(SpanNames.getServiceName(subject));
-            case OUTAGE -> Optional.of(subject);
-            case PARTITION -> Optional.of(subject.substring(subject.indexOf(FaultKind.LINK_SEPARATOR) + 1));
-            case DROP_REQUEST,
-                    DROP_RESPONSE,
-                    CRASH_DURING,
-                    CRASH_BEFORE,
-                    ERROR,
-                    STATUS,
-                    DELAY_RESPONSE,
-                    STALL_RESPONSE,
-                    CRASH_MID_RESPONSE,
-                    DELAY_REQUEST,
-                    RESET ->
+        return switch (fault.kind().getSelector()) {
+            case ZONE, HOST -> Optional.empty();
+            case INSTANCE -> Optional.of(SpanNames.getServiceName(subject));
+            case SERVICE -> Optional.of(subject);
+            case LINK -> Optional.of(subject.substring(subject.indexOf(FaultKind.LINK_SEPARATOR) + 1));
+            case PATH ->
                 Optional.ofNullable(callsByCallPath.get(toCallPath(CallSite.getAttemptPath(fault))))
                         .map(CallSite::toService);
         };

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.Destination;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
@@ -52,9 +53,10 @@ public final class ServiceMapBuilder {
             int depth = Invocation.splitPath(call.path()).size() - 1;
             tally.depth = tally.depth == null ? depth : Math.min(tally.depth, depth);
             for (FaultKind kind : FaultKind.values()) {
+                String subject = call.findSubject(kind, Destination.NONE);
                 boolean isOffered = kind != FaultKind.PARTITION || depth > 0;
                 tally.isInScope =
-                        tally.isInScope || (isOffered && isInScope.test(new Fault(kind, call.toSubject(kind))));
+                        tally.isInScope || (isOffered && subject != null && isInScope.test(new Fault(kind, subject)));
             }
             if (!call.callerInstance().isEmpty()) {
                 getTally(SpanNames.getServiceName(call.callerInstance()))

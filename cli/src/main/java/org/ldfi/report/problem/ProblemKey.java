@@ -68,6 +68,12 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
             return new ProblemKey(ProblemKind.WRONG_COUNT, "", subject, relation);
         } else if (mechanism.equals(FailurePath.LIMIT_REACHED)) {
             return new ProblemKey(ProblemKind.COUNTER_LIMIT, "", subject, "");
+        } else if (mechanism.equals(FailurePath.TOO_MANY_ATTEMPTS)) {
+            return new ProblemKey(ProblemKind.TOO_MANY_ATTEMPTS, "", subject, "");
+        } else if (mechanism.equals(FailurePath.TOO_SLOW)) {
+            return new ProblemKey(ProblemKind.SLOW_RESPONSE, "", subject, "");
+        } else if (mechanism.equals(FailurePath.BULKHEAD_FULL)) {
+            return new ProblemKey(ProblemKind.FULL_BULKHEAD, service, subject, "");
         } else if (mechanism.equals(FailurePath.DEADLINE_EXCEEDED)) {
             return new ProblemKey(ProblemKind.MISSED_DEADLINE, service, subject, "");
         } else if (mechanism.startsWith(FailurePath.RETURNED)) {

@@ -17,6 +17,12 @@ public enum ProblemKind {
     /** A retry budget or a circuit breaker ends a call. */
     COUNTER_LIMIT,
     MISSED_DEADLINE,
+    /** A service is sent more attempts than its {@code max_attempts}. */
+    TOO_MANY_ATTEMPTS,
+    /** The entry succeeds after more than {@code max_latency_ms}. */
+    SLOW_RESPONSE,
+    /** A bulkhead rejects a required call. */
+    FULL_BULKHEAD,
     /** A step makes an error of its own out of the results of its calls. */
     FAILING_STEP,
     /** The request fails, and no span shows why. */

@@ -49,6 +49,9 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
                 "The request fails when " + summarizeCalls() + " of " + service
                         + (listCalls(finding -> !isLateAnswer(finding)).isEmpty() ? " is answered too late" : " fails");
             case COUNTER_LIMIT -> "The retry budget or circuit breaker " + key.subject() + " stops a required call";
+            case TOO_MANY_ATTEMPTS -> "One request sends too many attempts to " + key.subject();
+            case SLOW_RESPONSE -> "The response of " + key.subject() + " is too slow";
+            case FULL_BULKHEAD -> "The bulkhead " + key.subject() + " rejects a required call of " + service;
             case MISSED_DEADLINE -> "Step " + key.subject() + " of " + service + " misses its deadline";
             case FAILING_STEP ->
                 "The request fails when " + describeStep() + " of " + service + " returns " + key.detail();
@@ -73,6 +76,13 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
             case UNHANDLED_CALLS -> location + describeCallChanges();
             case COUNTER_LIMIT ->
                 "Raise the limit of " + key.subject() + ", or give each call that shares it a counter of its own.";
+            case TOO_MANY_ATTEMPTS ->
+                "Limit the calls that lead to " + key.subject()
+                        + ": retry in only one layer, or add a retry budget or a bulkhead.";
+            case SLOW_RESPONSE ->
+                "Shorten the timeouts and retries, or add a deadline, for the case that " + describeFirstFaults() + ".";
+            case FULL_BULKHEAD ->
+                "Give the calls that fill " + key.subject() + " a shorter timeout, or a bulkhead of their own.";
             case MISSED_DEADLINE ->
                 location + "raise the deadline of " + key.subject()
                         + " above the timeouts and retries within it, or shorten those.";

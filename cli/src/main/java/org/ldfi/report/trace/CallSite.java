@@ -1,8 +1,11 @@
 package org.ldfi.report.trace;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.AttemptAddress;
+import org.ldfi.model.Destination;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Invocation;
@@ -43,27 +46,19 @@ public record CallSite(
         return SpanNames.getServiceName(instance);
     }
 
-    /** Returns the subject of this attempt's fault of {@code kind}; without its parameter. */
-    public String toSubject(FaultKind kind) {
-        return switch (kind) {
-            case CRASH, HANG -> instance;
-            case OUTAGE -> toService();
-            case PARTITION -> InjectionPoints.getLink(callerInstance, instance);
-            case DROP_REQUEST,
-                    DROP_RESPONSE,
-                    CRASH_DURING,
-                    CRASH_BEFORE,
-                    ERROR,
-                    STATUS,
-                    DELAY_RESPONSE,
-                    STALL_RESPONSE,
-                    CRASH_MID_RESPONSE,
-                    DELAY_REQUEST,
-                    RESET -> path;
-        };
+    /** Returns the subject of this attempt's fault of {@code kind}; without its parameter. It is null if there is no such fault. */
+    public @Nullable String findSubject(FaultKind kind, Destination destination) {
+        return kind.getSelector()
+                .findSubject(new AttemptAddress(
+                        path,
+                        instance,
+                        toService(),
+                        InjectionPoints.getLink(callerInstance, instance),
+                        destination.zone(),
+                        destination.host()));
     }
 
-    boolean isAffectedBy(Fault fault) {
-        return getAttemptPath(fault).equals(toSubject(fault.kind()));
+    boolean isAffectedBy(Fault fault, Destination destination) {
+        return fault.getLocation().equals(findSubject(fault.kind(), destination));
     }
 }

@@ -33,7 +33,7 @@ public record RunNode(TraceNode span, CallSite site, List<Fault> faults, List<Ru
             site = new CallSite(path, parentSite.instance(), rpc.instance());
             callCount++;
             for (Fault fault : faults.faults()) {
-                if (site.isAffectedBy(fault)) {
+                if (site.isAffectedBy(fault, rpc.destination())) {
                     injectedFaults.add(fault);
                 }
             }

@@ -21,6 +21,10 @@ const FAULT_KIND_TEXTS = new Map([
   ['stall-response', 'The response of one attempt stops after its headers.'],
   ['reset', 'The callee does its work, and then the connection is reset. The instance stays up.'],
   ['hang', 'One instance accepts connections for the whole run, and never answers.'],
+  ['zone-outage', 'Every instance in a zone is down for the whole run.'],
+  ['host-outage', 'Every instance on a host is down for the whole run.'],
+  ['service-error', 'A service answers every request with an error, and does no work.'],
+  ['service-delay', 'A service does its work, and every response is late.'],
 ]);
 
 const GLOSSARY = [

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.StubbedTraces;
@@ -112,6 +113,9 @@ public final class Lineage {
                 .setStructured(evidence.structured())
                 .setAttributesTraced(evidence.attributesTraced());
         addNewTests(List.of(evidence), observation);
+        if (reportUnmodeledSpan(evidence, observation)) {
+            return observation.build();
+        }
         if (root == null) {
             LossLocator.locateLoss(evidence.spans()).ifPresent(observation::setLostSpans);
         } else if (evidence.structured()) {
@@ -143,6 +147,9 @@ public final class Lineage {
         TraceReducer reducer = new TraceReducer(graphs.getOrDefault(key, emptyGraph), Set.of());
         try {
             for (int index = 0; index < invocations.size(); index++) {
+                if (reportUnmodeledSpan(traces.get(index), observation)) {
+                    return observation.build();
+                }
                 Invocation.Callee callee = invocations.get(index).callee();
                 Experiment experiment =
                         new Experiment(probe.seed(), invocations.get(index).request(), FaultSet.EMPTY);
@@ -162,6 +169,13 @@ public final class Lineage {
             observation.setContractViolation(String.valueOf(exception.getMessage()));
         }
         return observation.build();
+    }
+
+    /** Returns whether {@code evidence} has a span that the graph cannot hold, which then ends the guarded search. */
+    private static boolean reportUnmodeledSpan(Evidence evidence, Observation.Builder observation) {
+        Optional<String> description = ModeledFeatures.findUnmodeledSpan(evidence);
+        description.ifPresent(observation::setContractViolation);
+        return description.isPresent();
     }
 
     /** A run that has lost its outcome still teaches its spans, if they show that it fails. */

@@ -2,6 +2,7 @@ package org.ldfi.mesh.emulator;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -9,48 +10,35 @@ import java.util.Set;
 import org.ldfi.mesh.service.CrashPoints;
 import org.ldfi.mesh.service.RequestMessage;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultEffect;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.OfferedKinds;
 
 /** The faults of one run. Attempt paths are matched in a trie, segment by segment, so no path is ever built. */
 final class FaultTable {
-    private static final long BEFORE_RUN_MS = -1;
 
     private final Map<String, Long> crashTimesMs = new HashMap<>();
-    private final Set<String> downServices = new HashSet<>();
-    private final Set<String> partitionedLinks = new HashSet<>();
+    private final FaultSet nonPathFaults;
     private final Int2ObjectMap<PathNode> nodesByAttemptId = new Int2ObjectOpenHashMap<>();
 
     private static final class PathNode {
         private final Map<String, PathNode> children = new HashMap<>();
         private final Set<String> crashStepNames = new HashSet<>();
-        private boolean dropsRequest;
-        private boolean dropsResponse;
-        private boolean crashesAtEnd;
+        private final Set<FaultEffect> effects = EnumSet.noneOf(FaultEffect.class);
     }
 
-    FaultTable(FaultSet faults) {
+    FaultTable(FaultSet faults, OfferedKinds offeredKinds) {
+        nonPathFaults = faults.withoutPathFaults();
         PathNode root = new PathNode();
         nodesByAttemptId.put(RequestMessage.NO_ATTEMPT, root);
         for (Fault fault : faults.faults()) {
-            String subject = fault.subject();
-            switch (fault.kind()) {
-                case CRASH -> crashTimesMs.put(subject, BEFORE_RUN_MS);
-                case DROP_REQUEST -> insertPath(root, subject).dropsRequest = true;
-                case DROP_RESPONSE -> insertPath(root, subject).dropsResponse = true;
-                case OUTAGE -> downServices.add(subject);
-                case PARTITION -> partitionedLinks.add(subject);
-                case CRASH_DURING -> insertPath(root, subject).crashesAtEnd = true;
-                case ERROR, STATUS, DELAY_RESPONSE, STALL_RESPONSE, HANG, CRASH_MID_RESPONSE, DELAY_REQUEST, RESET ->
-                    OfferedKinds.EMULATED.checkKind(fault.kind());
-                case CRASH_BEFORE -> {
-                    int separator = subject.indexOf(FaultKind.STEP_SEPARATOR);
-                    if (separator >= 0) {
-                        insertPath(root, subject.substring(0, separator))
-                                .crashStepNames
-                                .add(subject.substring(separator + 1));
-                    }
+            if (offeredKinds.checkKind(fault.kind()).isOnAttempt()) {
+                PathNode node = insertPath(root, fault.getLocation());
+                if (fault.kind() == FaultKind.CRASH_BEFORE) {
+                    node.crashStepNames.add(fault.getParameter());
+                } else {
+                    node.effects.add(fault.kind().getEffect());
                 }
             }
         }
@@ -73,20 +61,18 @@ final class FaultTable {
         }
     }
 
-    boolean isRequestDropped(RequestMessage request) {
+    /** Returns whether a fault with {@code effect} selects the attempt of {@code request}. */
+    boolean hasEffect(FaultEffect effect, RequestMessage request) {
         PathNode node = nodesByAttemptId.get(request.attemptId());
-        return (node != null && node.dropsRequest)
-                || partitionedLinks.contains(request.site().getLink());
-    }
-
-    boolean isResponseDropped(int attemptId) {
-        PathNode node = nodesByAttemptId.get(attemptId);
-        return node != null && node.dropsResponse;
+        return (node != null && node.effects.contains(effect))
+                || (nonPathFaults.hasEffect(effect) && nonPathFaults.hasEffect(effect, request.getAddress()));
     }
 
     CrashPoints getCrashPoints(int attemptId) {
         PathNode node = nodesByAttemptId.get(attemptId);
-        return node == null ? CrashPoints.NONE : new CrashPoints(node.crashesAtEnd, node.crashStepNames);
+        return node == null
+                ? CrashPoints.NONE
+                : new CrashPoints(node.effects.contains(FaultEffect.CALLEE_CRASH), node.crashStepNames);
     }
 
     void recordMidRunCrash(String instanceName, long timeMs) {
@@ -96,7 +82,10 @@ final class FaultTable {
     /** Returns whether the instance is down when {@code request} arrives at {@code timeMs}. */
     boolean isRefused(RequestMessage request, long timeMs) {
         Long crashTimeMs = crashTimesMs.get(request.getInstanceName());
-        return (crashTimeMs != null && crashTimeMs < timeMs)
-                || downServices.contains(request.site().getService().name());
+        return (crashTimeMs != null && crashTimeMs < timeMs) || hasEffect(FaultEffect.REFUSED, request);
+    }
+
+    FaultSet getNonPathFaults() {
+        return nonPathFaults;
     }
 }

@@ -11,6 +11,7 @@ import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.service.CompiledMesh;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Promises;
 import org.ldfi.model.Target;
@@ -29,6 +30,9 @@ public final class PlainEmulator implements Target {
 
     /** Each reported delay is off by up to {@code noisePercent} percent. Equal experiments get equal noise. */
     public PlainEmulator(Mesh mesh, int noisePercent) {
+        if (mesh.version() > 1) {
+            throw new InputException("--evidence plain supports only a mesh of version 1");
+        }
         CompiledMesh compiled = new CompiledMesh(mesh);
         this.emulator = new Emulator(compiled);
         this.digests = new RequestDigests(compiled);

@@ -1,5 +1,7 @@
 package org.ldfi.mesh.emulator;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +12,11 @@ import org.ldfi.mesh.service.CompiledMesh;
 import org.ldfi.mesh.service.Network;
 import org.ldfi.mesh.service.RequestMessage;
 import org.ldfi.mesh.service.ResponseMessage;
+import org.ldfi.mesh.service.RunTotals;
 import org.ldfi.mesh.service.ServiceHost;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultEffect;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Probe;
@@ -24,6 +28,9 @@ import org.ldfi.model.TargetException;
 public final class VirtualNetwork extends EventQueue implements Network {
     private final SpanCollector spans = new SpanCollector();
     private final int latencyMs;
+    private final int serviceDelayMs;
+    private final int[] attemptCountsByService;
+    private final Int2ObjectMap<RequestMessage> unansweredRequests = new Int2ObjectOpenHashMap<>();
     private final Counters counters;
     private final FaultTable faults;
     private final ServiceHost localHost;
@@ -44,7 +51,9 @@ public final class VirtualNetwork extends EventQueue implements Network {
     private VirtualNetwork(CompiledMesh mesh, Experiment experiment, HostsFactory hostsFactory) {
         latencyMs = mesh.getNetworkLatencyMs();
         counters = new Counters(mesh.getCounterCount());
-        faults = new FaultTable(experiment.faults());
+        serviceDelayMs = mesh.getMesh().serviceDelayMs();
+        attemptCountsByService = new int[mesh.getMesh().services().size()];
+        faults = new FaultTable(experiment.faults(), mesh.getOfferedKinds());
         localHost = new ServiceHost(
                 mesh,
                 experiment.seed(),
@@ -86,7 +95,9 @@ public final class VirtualNetwork extends EventQueue implements Network {
         }
         for (long timeMs = 0; timeMs != NEVER; ) {
             advanceTo(timeMs);
-            runCurrentEvents();
+            do {
+                runCurrentEvents();
+            } while (localHost.getBulkheads().decideNextCall());
             long remoteTimeMs = hosts.runCurrentTime();
             timeMs = Math.min(remoteTimeMs, findNextTimeMs());
         }
@@ -96,7 +107,15 @@ public final class VirtualNetwork extends EventQueue implements Network {
     /** Returns the evidence, after all work has ended. */
     private Evidence collectEvidence() throws TargetException {
         localHost.recordTruncatedSpans();
-        Client.Report report = client == null ? null : client.finishRun(isWholeRun ? counters::getTotal : null);
+        Client.Report report = client == null
+                ? null
+                : client.finishRun(
+                        isWholeRun
+                                ? new RunTotals(
+                                        counters::getTotal,
+                                        index -> attemptCountsByService[index],
+                                        faults.getNonPathFaults())
+                                : null);
         if (report == null || !isWholeRun) {
             return new Evidence(null, null, null, true, true, spans.exportSpans(new BitSet()));
         }
@@ -114,9 +133,11 @@ public final class VirtualNetwork extends EventQueue implements Network {
     public void sendRequest(RequestMessage request) {
         faults.registerAttempt(request);
         Stub stub = stubs == null ? null : stubs.registerAttempt(request);
-        if (faults.isRequestDropped(request)) {
+        attemptCountsByService[request.site().getService().index()]++;
+        if (faults.hasEffect(FaultEffect.REQUEST_LOST, request)) {
             return;
         }
+        unansweredRequests.put(request.attemptId(), request);
         if (stub == null) {
             schedule(latencyMs, () -> deliverRequest(request));
         } else if (stub.action() != Stub.Action.DROP) {
@@ -128,7 +149,9 @@ public final class VirtualNetwork extends EventQueue implements Network {
 
     private void deliverRequest(RequestMessage request) {
         if (faults.isRefused(request, getTimeMs())) {
-            sendResponse(new ResponseMessage(request.attemptId(), Result.UNAVAILABLE));
+            transferResponse(new ResponseMessage(request.attemptId(), Result.UNAVAILABLE), false);
+        } else if (faults.hasEffect(FaultEffect.ERROR_RESPONSE, request)) {
+            transferResponse(new ResponseMessage(request.attemptId(), Result.ERROR), false);
         } else {
             hosts.deliverRequest(request, faults.getCrashPoints(request.attemptId()));
         }
@@ -136,10 +159,17 @@ public final class VirtualNetwork extends EventQueue implements Network {
 
     @Override
     public void sendResponse(ResponseMessage response) {
-        int attemptId = response.attemptId();
-        if (attemptId != RequestMessage.NO_ATTEMPT && !faults.isResponseDropped(attemptId)) {
+        transferResponse(response, true);
+    }
+
+    private void transferResponse(ResponseMessage response, boolean isFromHandler) {
+        // An isolated handler has no request.
+        RequestMessage request = unansweredRequests.remove(response.attemptId());
+        if (request != null && !faults.hasEffect(FaultEffect.RESPONSE_LOST, request)) {
+            long delayMs =
+                    isFromHandler && faults.hasEffect(FaultEffect.RESPONSE_DELAYED, request) ? serviceDelayMs : 0;
             schedule(
-                    latencyMs + (stubs == null ? 0 : stubs.getResponseDelayMs(attemptId)),
+                    latencyMs + delayMs + (stubs == null ? 0 : stubs.getResponseDelayMs(request.attemptId())),
                     () -> hosts.deliverResponse(response));
         }
     }

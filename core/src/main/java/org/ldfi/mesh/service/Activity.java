@@ -2,6 +2,7 @@ package org.ldfi.mesh.service;
 
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Result;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
@@ -20,6 +21,11 @@ abstract class Activity implements Parent {
     private final long startMs;
     private int childCount;
     private boolean isFinished;
+
+    /** The calls nested in this activity that their bulkheads have yet to admit or reject. */
+    private int undecidedCallCount;
+
+    private @Nullable Runnable deferredScheduling;
 
     Activity(Plan.Header header, Parent parent, int stage, int childIndex) {
         this.header = header;
@@ -51,6 +57,32 @@ abstract class Activity implements Parent {
                 action.run();
             }
         });
+    }
+
+    /** Runs {@code action} once no nested call is undecided, since a rejection at the current time wins a tie with it. */
+    final void runAfterDecisions(long timerOrder, Runnable action) {
+        if (undecidedCallCount == 0) {
+            action.run();
+        } else {
+            deferredScheduling = () -> network.scheduleInOrder(timerOrder, () -> runAfterDecisions(timerOrder, action));
+        }
+    }
+
+    final void markUndecided() {
+        undecidedCallCount++;
+        if (parent instanceof Activity enclosing) {
+            enclosing.markUndecided();
+        }
+    }
+
+    final void markDecided() {
+        if (--undecidedCallCount == 0 && deferredScheduling != null) {
+            deferredScheduling.run();
+            deferredScheduling = null;
+        }
+        if (parent instanceof Activity enclosing) {
+            enclosing.markDecided();
+        }
     }
 
     SpanKind getKind() {

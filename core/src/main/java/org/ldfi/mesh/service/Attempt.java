@@ -19,12 +19,13 @@ final class Attempt extends Activity {
                 site.getCall().getAction().timeoutMs(),
                 scope.host().getMesh().getNetworkLatencyMs(),
                 site.getCallPath(),
-                site.getEndpointName());
+                site.getEndpointName(),
+                site.getService().destinations().get(replica));
     }
 
     void sendRequest() {
 
-        scope.host().registerAttempt(this);
+        scope.host().registerAttempt(this, request);
         timeout = schedule(kind.timeoutMs(), () -> finish(Result.TIMEOUT));
         network.sendRequest(request);
     }

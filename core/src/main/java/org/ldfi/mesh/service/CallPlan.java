@@ -13,6 +13,7 @@ final class CallPlan extends Plan {
     private final Action.Call action;
 
     private final int retryMask;
+    private final int[] backoffsMs;
     private final Counter.@Nullable Test budget;
     private final Counter.@Nullable Test breaker;
     private final List<AttemptPlan> attempts;
@@ -28,6 +29,9 @@ final class CallPlan extends Plan {
         this.action = action;
 
         retryMask = toMask(action.retryOn());
+        backoffsMs = IntStream.range(0, action.attempts() - 1)
+                .map(action::computeBackoffMs)
+                .toArray();
         budget = createTest(action.retryBudget(), counters);
         breaker = createTest(action.circuitBreaker(), counters);
         attempts = IntStream.rangeClosed(1, action.attempts())
@@ -93,7 +97,7 @@ final class CallPlan extends Plan {
                 incrementCounter(breakerAddNames[attemptIndex], breaker.counter());
             }
             if (attemptIndex + 1 < action.attempts() && contains(retryMask, result)) {
-                schedule(action.backoffMs(), () -> checkBudget(attemptIndex + 1, result));
+                schedule(backoffsMs[attemptIndex], () -> checkBudget(attemptIndex + 1, result));
             } else {
                 finish(result);
             }

@@ -1,6 +1,9 @@
 package org.ldfi.mesh.service;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32;
@@ -74,13 +77,27 @@ public final class CallSite {
         return children;
     }
 
-    int computeFirstReplica(long seed) {
+    int computeFirstReplica(long seed, int meshVersion) {
         Integer pinnedReplica = call.getAction().replica();
         if (pinnedReplica != null) {
             return pinnedReplica;
         }
-        CRC32 checksum = new CRC32();
-        checksum.update((seed + ":" + callPath).getBytes(StandardCharsets.UTF_8));
-        return (int) (checksum.getValue() % getService().instanceNames().size());
+        byte[] key = (seed + ":" + callPath).getBytes(StandardCharsets.UTF_8);
+        int replicaCount = getService().instanceNames().size();
+        if (meshVersion == 1) {
+            CRC32 checksum = new CRC32();
+            checksum.update(key);
+            return (int) (checksum.getValue() % replicaCount);
+        }
+        return seed == 0 ? 0 : (int) Long.remainderUnsigned(computeSha256Prefix(key), replicaCount);
+    }
+
+    private static long computeSha256Prefix(byte[] key) {
+        try {
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(key))
+                    .getLong();
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("every Java runtime provides SHA-256", exception);
+        }
     }
 }

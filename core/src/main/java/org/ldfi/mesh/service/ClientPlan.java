@@ -10,7 +10,12 @@ import org.ldfi.mesh.Step;
 import org.ldfi.model.SpanKind;
 
 /** The compiled client: the entry step, the telemetry steps and the final counter checks. */
-record ClientPlan(Plan entry, @Nullable TelemetryPlan telemetry, List<CounterCheck> checks, List<CallPlan> calls) {
+record ClientPlan(
+        Plan entry,
+        @Nullable TelemetryPlan telemetry,
+        List<CounterCheck> checks,
+        List<CallPlan> calls,
+        List<String> criticalServices) {
     /** The check passes if {@code test} is true for a minimum, and if it is false for a maximum. */
     record CounterCheck(String spanName, Counter.Test test, boolean isMinimum) {}
 
@@ -44,6 +49,6 @@ record ClientPlan(Plan entry, @Nullable TelemetryPlan telemetry, List<CounterChe
         }
         TelemetryPlan telemetry =
                 steps.isEmpty() ? null : new TelemetryPlan("(telemetry)", steps, failureLabels, 0, steps.size());
-        return new ClientPlan(entry, telemetry, List.copyOf(checks), compiler.getCalls());
+        return new ClientPlan(entry, telemetry, List.copyOf(checks), compiler.getCalls(), mesh.listCriticalServices());
     }
 }

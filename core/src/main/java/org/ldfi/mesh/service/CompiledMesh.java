@@ -7,11 +7,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.model.AttemptAddress;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSelector;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Invocation;
+import org.ldfi.model.OfferedKinds;
 import org.ldfi.model.SpanKind;
 
 /** A valid mesh with its plans and its call tree precomputed. Thread-safe; the workers of a process should share it. */
@@ -28,18 +34,28 @@ public final class CompiledMesh {
     private final Map<String, CallSite> callSitesByPath = new HashMap<>();
     private final Map<Long, int[]> firstReplicasBySeed = new ConcurrentHashMap<>();
     private final ClientPlan clientPlan;
+    private final boolean hasBulkhead;
+    private final OfferedKinds offeredKinds;
     private final List<CallSite> clientCallSites;
 
     public CompiledMesh(Mesh mesh) {
         this.mesh = mesh;
+        offeredKinds = mesh.getOfferedKinds();
+        hasBulkhead = mesh.hasBulkhead();
         Map<String, CompiledEndpoint> endpoints = new HashMap<>();
         int instanceCount = 0;
         for (Mesh.Service service : mesh.services()) {
             List<String> instanceNames = IntStream.range(0, service.replicas())
                     .mapToObj(replica -> service.name() + "." + replica)
                     .toList();
-            CompiledService compiled =
-                    new CompiledService(services.size(), service.name(), instanceCount, instanceNames);
+            CompiledService compiled = new CompiledService(
+                    services.size(),
+                    service.name(),
+                    instanceCount,
+                    instanceNames,
+                    IntStream.range(0, service.replicas())
+                            .mapToObj(replica -> mesh.getDestination(service, replica))
+                            .toList());
             instanceCount += service.replicas();
             services.put(service.name(), compiled);
             for (Mesh.Endpoint endpoint : service.endpoints()) {
@@ -86,6 +102,10 @@ public final class CompiledMesh {
         return mesh;
     }
 
+    public OfferedKinds getOfferedKinds() {
+        return offeredKinds;
+    }
+
     public int getNetworkLatencyMs() {
         return mesh.networkLatencyMs();
     }
@@ -113,7 +133,27 @@ public final class CompiledMesh {
      * @throws org.ldfi.model.InputException if it does not
      */
     public void checkFault(Fault fault) {
-        new FaultValidator(fault).checkSubject(services.values(), callSites, clientCallSites);
+        new FaultValidator(fault).checkSubject(this);
+    }
+
+    /** Returns the sorted subjects of {@code selector} in this mesh. Paths are too many to list, so it returns none of those. */
+    public List<String> listSubjects(FaultSelector selector) {
+        Stream<AttemptAddress> addresses = selector == FaultSelector.LINK
+                ? callSites.stream().map(site -> site.getService().getAddress(0, site.getLink()))
+                : services.values().stream()
+                        .flatMap(service -> IntStream.range(
+                                        0, service.instanceNames().size())
+                                .mapToObj(replica -> service.getAddress(replica, null)));
+        return addresses
+                .map(selector::findSubject)
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    boolean hasBulkhead() {
+        return hasBulkhead;
     }
 
     int getServiceIndex(String name) {
@@ -136,7 +176,29 @@ public final class CompiledMesh {
         return firstReplicasBySeed.computeIfAbsent(
                 seed,
                 key -> callSites.stream()
-                        .mapToInt(site -> site.computeFirstReplica(key))
+                        .mapToInt(site -> site.computeFirstReplica(key, mesh.version()))
                         .toArray());
+    }
+
+    /**
+     * Returns the faults that {@code --given glob} names. A wildcard matches no fault on a path.
+     *
+     * @throws InputException if there is none
+     */
+    public List<Fault> matchGivenFaults(String glob) {
+        if (!glob.contains("*")) {
+            Fault fault = Fault.parse(glob);
+            checkFault(fault);
+            return List.of(fault);
+        }
+        List<Fault> faults = offeredKinds.kinds().stream()
+                .flatMap(kind -> listSubjects(kind.getSelector()).stream().map(subject -> new Fault(kind, subject)))
+                .filter(new FaultFilter(offeredKinds.kinds(), List.of(glob), List.of()).toPredicate())
+                .toList();
+        if (faults.isEmpty()) {
+            throw new InputException(
+                    "--given '" + glob + "' matches no fault on an instance, service, link, zone or host of the mesh");
+        }
+        return faults;
     }
 }

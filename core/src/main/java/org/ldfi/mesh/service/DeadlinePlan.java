@@ -27,7 +27,9 @@ final class DeadlinePlan extends Plan {
                 finish(result);
             }
         };
-        activity.schedule(kind.timeoutMs(), () -> activity.finish(Result.TIMEOUT));
+        long timerOrder = activity.network.reserveTimerOrder();
+        activity.schedule(
+                kind.timeoutMs(), () -> activity.runAfterDecisions(timerOrder, () -> activity.finish(Result.TIMEOUT)));
         activity.startChild(body, 0);
     }
 }

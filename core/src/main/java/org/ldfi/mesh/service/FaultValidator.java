@@ -1,42 +1,36 @@
 package org.ldfi.mesh.service;
 
-import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSelector;
 import org.ldfi.model.InputException;
 import org.ldfi.model.NearestName;
-import org.ldfi.model.OfferedKinds;
 
 /** Resolves the subject of a fault that a user typed, and names the first part that the mesh lacks. */
 record FaultValidator(Fault fault) {
-    void checkSubject(Collection<CompiledService> services, List<CallSite> allSites, List<CallSite> clientSites) {
+    void checkSubject(CompiledMesh mesh) {
+        FaultSelector selector = mesh.getOfferedKinds().checkKind(fault.kind()).getSelector();
+        List<CallSite> clientSites = mesh.getClientCallSites();
         String subject = fault.subject();
-        switch (fault.kind()) {
-            case CRASH ->
-                checkName("instance", subject, services.stream().flatMap(service -> service.instanceNames().stream()));
-            case OUTAGE -> checkName("service", subject, services.stream().map(CompiledService::name));
-            case PARTITION ->
-                checkName(
-                        "link",
-                        subject,
-                        allSites.stream().map(CallSite::getLink).filter(Objects::nonNull));
-            case DROP_REQUEST, DROP_RESPONSE, CRASH_DURING -> findCallSite(subject, clientSites);
-            case CRASH_BEFORE -> {
-                int separator = subject.indexOf(FaultKind.STEP_SEPARATOR);
-                if (separator < 0) {
-                    throw new InputException("malformed fault id '" + fault + "'; expected crash-before:PATH#STEP");
-                }
-                SequencePlan handler = findCallSite(subject.substring(0, separator), clientSites)
-                        .getEndpoint()
-                        .handler();
-                checkName("step", subject.substring(separator + 1), handler.getStepNames().stream());
+        if (selector != FaultSelector.PATH) {
+            checkName(selector.name().toLowerCase(Locale.ROOT), subject, mesh.listSubjects(selector).stream());
+        } else if (fault.kind() != FaultKind.CRASH_BEFORE) {
+            findCallSite(subject, clientSites);
+        } else {
+            int separator = subject.indexOf(FaultKind.STEP_SEPARATOR);
+            if (separator < 0) {
+                throw new InputException("malformed fault id '" + fault + "'; expected crash-before:PATH#STEP");
             }
-            default -> OfferedKinds.EMULATED.checkKind(fault.kind());
+            SequencePlan handler = findCallSite(subject.substring(0, separator), clientSites)
+                    .getEndpoint()
+                    .handler();
+            checkName("step", subject.substring(separator + 1), handler.getStepNames().stream());
         }
     }
 

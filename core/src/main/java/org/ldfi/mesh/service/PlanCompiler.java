@@ -92,6 +92,9 @@ final class PlanCompiler {
             return compileBody(header, name, step.action());
         }
         Plan body = compileBody(Plan.Header.of("(body)"), name, step.action());
+        if (step.action() instanceof Action.Call call && call.bulkhead() != null) {
+            body = new BulkheadPlan(call.bulkhead(), name, body);
+        }
         return new StepPlan(
                 header,
                 when == null ? null : compileCondition(when),
@@ -102,7 +105,9 @@ final class PlanCompiler {
 
     /** Returns whether a step that has only a body and a result map is one span. */
     private static boolean isInlined(Action action) {
-        return action instanceof Action.Call call ? call.hedgeDelayMs() == null : action instanceof Action.Increment;
+        return action instanceof Action.Call call
+                ? call.hedgeDelayMs() == null && call.bulkhead() == null
+                : action instanceof Action.Increment;
     }
 
     private Plan compileBody(Plan.Header header, String stepName, Action action) {

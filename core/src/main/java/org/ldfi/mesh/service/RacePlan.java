@@ -92,7 +92,8 @@ final class RacePlan extends Plan {
                 worstSuccess = Result.getWorse(worstSuccess, result);
                 if (++successCount == kind.minSuccess()) {
                     // The other branches that end at this time still count.
-                    network.scheduleInOrder(timerOrder, () -> finish(worstSuccess));
+                    network.scheduleInOrder(
+                            timerOrder, () -> runAfterDecisions(timerOrder, () -> finish(worstSuccess)));
                 }
             }
             if (endedCount == branches.size() && successCount < kind.minSuccess()) {

@@ -1,5 +1,7 @@
 package org.ldfi.mesh.service;
 
+import org.ldfi.model.AttemptAddress;
+
 /**
  * The request of one attempt.
  *
@@ -17,5 +19,10 @@ public record RequestMessage(int attemptId, int callerAttemptId, CallSite site, 
 
     public String getInstanceName() {
         return site.getService().instanceNames().get(replica);
+    }
+
+    /** Returns the address of the attempt, without its path. */
+    public AttemptAddress getAddress() {
+        return site.getService().getAddress(replica, site.getLink());
     }
 }

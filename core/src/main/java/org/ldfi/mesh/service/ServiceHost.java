@@ -20,6 +20,7 @@ public final class ServiceHost {
     private final int[] firstReplicas;
     private final Int2ObjectMap<Attempt> pendingAttempts = new Int2ObjectOpenHashMap<>();
     private final BitSet failedTelemetrySteps = new BitSet();
+    private final BulkheadTable bulkheads = new BulkheadTable();
     private @Nullable Set<String> trueTests;
 
     /** {@code hasMidRunCrash} must be true if any request can come with crash points. */
@@ -69,8 +70,16 @@ public final class ServiceHost {
         return trueTests;
     }
 
-    void registerAttempt(Attempt attempt) {
+    void registerAttempt(Attempt attempt, RequestMessage message) {
         pendingAttempts.put(attempt.spanId, attempt);
+        if (mesh.hasBulkhead()) {
+            bulkheads.registerAttempt(message);
+        }
+    }
+
+    /** Returns the bulkheads, which see only the calls of this host's instances. */
+    public BulkheadTable getBulkheads() {
+        return bulkheads;
     }
 
     CompiledMesh getMesh() {

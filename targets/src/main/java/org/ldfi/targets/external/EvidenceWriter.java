@@ -99,6 +99,19 @@ public final class EvidenceWriter {
             }
             writeOptional(json, "input", rpc.input());
             writeOptional(json, "endpoint", rpc.endpoint());
+            writeOptional(json, "zone", rpc.destination().zone());
+            writeOptional(json, "host", rpc.destination().host());
+            if (rpc.destination().serviceDelayMs() != 0) {
+                json.writeNumberProperty("service_delay_ms", rpc.destination().serviceDelayMs());
+            }
+        } else if (kind instanceof SpanKind.Bulkhead bulkhead) {
+            json.writeStringProperty("kind", "bulkhead").writeStringProperty("key", bulkhead.key());
+            json.writeNumberProperty("max_concurrent_calls", bulkhead.maxConcurrentCalls());
+        } else if (kind instanceof SpanKind.RunTest test) {
+            json.writeStringProperty("kind", "run_test")
+                    .writeStringProperty("measure", test.measure().getLabel());
+            writeStrings(json, "services", test.services());
+            json.writeNumberProperty("at_least", test.atLeast());
         } else if (kind instanceof SpanKind.Deadline deadline) {
             json.writeStringProperty("kind", "deadline").writeNumberProperty("timeout_ms", deadline.timeoutMs());
         } else if (kind instanceof SpanKind.Race race) {

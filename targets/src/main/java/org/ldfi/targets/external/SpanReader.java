@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Destination;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 import tools.jackson.core.JsonParser;
@@ -34,6 +35,9 @@ final class SpanReader {
     private @Nullable String input;
     private @Nullable String instance;
     private @Nullable String endpoint;
+    private @Nullable String zone;
+    private @Nullable String host;
+    private @Nullable Long serviceDelayMs;
     private @Nullable Long timeoutMs;
     private @Nullable Long latencyMs;
     private @Nullable String key;
@@ -79,6 +83,9 @@ final class SpanReader {
             case "input" -> input = readString(json, field);
             case "instance" -> instance = readString(json, field);
             case "endpoint" -> endpoint = readString(json, field);
+            case "zone" -> zone = readIfString(json);
+            case "host" -> host = readIfString(json);
+            case "service_delay_ms" -> serviceDelayMs = readLong(json, field);
             case "timeout_ms" -> timeoutMs = readLong(json, field);
             case "latency_ms" -> latencyMs = readLong(json, field);
             case "key" -> key = readString(json, field);
@@ -91,6 +98,13 @@ final class SpanReader {
             case "failure_result" -> failureResult = readString(json, field);
             default -> json.skipChildren();
         }
+    }
+
+    /** A span without {@code service_delay_ms} may use {@code zone} and {@code host} for its own data, of any type. */
+    private static @Nullable String readIfString(JsonParser json) {
+        String value = json.currentToken() == JsonToken.VALUE_STRING ? json.getString() : null;
+        json.skipChildren();
+        return value;
     }
 
     /** A root whose id is {@link Span#NO_PARENT} would be its own child. */
@@ -145,7 +159,8 @@ final class SpanReader {
                         Objects.requireNonNullElse(timeoutMs, SpanKind.Rpc.NOT_REPORTED),
                         Objects.requireNonNullElse(latencyMs, SpanKind.Rpc.NOT_REPORTED),
                         input,
-                        endpoint);
+                        endpoint,
+                        serviceDelayMs == null ? Destination.NONE : new Destination(zone, host, serviceDelayMs));
             case "deadline" -> new SpanKind.Deadline(requireField(timeoutMs, "timeout_ms"));
             case "race" ->
                 new SpanKind.Race(

@@ -38,6 +38,9 @@ public final class MeshServer implements AutoCloseable {
      * @throws InputException if an address is not available
      */
     public MeshServer(Mesh mesh, Duration tick, MeshAddresses addresses) {
+        if (mesh.version() > 1) {
+            throw new InputException("the HTTP mesh supports only a mesh of version 1");
+        }
         CompiledMesh compiled = new CompiledMesh(mesh);
         runtime = new MeshRuntime(
                 compiled,

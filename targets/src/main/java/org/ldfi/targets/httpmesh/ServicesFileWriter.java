@@ -13,6 +13,7 @@ import org.ldfi.mesh.Action;
 import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.Step;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
@@ -55,6 +56,9 @@ public final class ServicesFileWriter {
 
     /** Returns the file's text. {@code startCommand} must serve {@code mesh} with the same {@code tick}. */
     public static String formatServicesFile(Mesh mesh, Duration tick, String startCommand) {
+        if (mesh.version() > 1) {
+            throw new InputException("the HTTP mesh supports only a mesh of version 1");
+        }
         return new Dump(DumpSettings.builder().setWidth(LINE_WIDTH).build())
                 .dumpToString(new ServicesFileWriter(mesh, tick).createTree(startCommand));
     }

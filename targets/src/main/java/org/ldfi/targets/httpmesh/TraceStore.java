@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.emulator.Counters;
 import org.ldfi.mesh.service.Client;
+import org.ldfi.mesh.service.RunTotals;
 
 /** The state of the most recent requests. Each trace has its own counters, so requests never affect each other. */
 final class TraceStore {
@@ -38,7 +39,7 @@ final class TraceStore {
     /** Keeps the client of a request that has been answered, for {@link #checkCounters}. */
     void addRun(String runId, String traceId, Client client) {
         Counters counters = getCounters(traceId);
-        checksByRunId.put(runId, () -> client.finishRun(counters::getTotal));
+        checksByRunId.put(runId, () -> client.finishRun(RunTotals.ofCounters(counters::getTotal)));
     }
 
     /** Judges a run by its counters' current values, or returns null if no such run has been answered. */
