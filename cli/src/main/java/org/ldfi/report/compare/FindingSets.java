@@ -138,11 +138,16 @@ public final class FindingSets {
             return kind.getLabel() + ":" + SpanNames.getServiceName(fault.subject());
         }
         return kind.isOnAttempt()
-                ? kind.getLabel() + ":" + SpanNames.getCallName(getAttemptName(fault))
+                ? kind.getLabel() + ":" + maskReplica(SpanNames.getCallName(getAttemptName(fault)))
                         + (kind == FaultKind.CRASH_MID_RESPONSE
                                 ? ""
                                 : fault.subject().substring(fault.getLocation().length()))
                 : fault.getId();
+    }
+
+    /** Removes the replica's index from the name of a command, such as {@code cache.0.tcp.get}. */
+    static String maskReplica(String callName) {
+        return callName.replaceFirst("\\.\\d+\\.tcp\\.", "._.tcp.");
     }
 
     static String toKey(FaultSet faults) {

@@ -71,7 +71,7 @@ public record Symptoms(
             if (node.kind() != Diagnosis.Kind.CALL || failing == null) {
                 return isExplained;
             }
-            String name = StringUtils.substringBefore(node.label(), '@');
+            String name = FindingSets.maskReplica(StringUtils.substringBefore(node.label(), '@'));
             if (!node.faults().isEmpty() && !node.request().isEmpty()) {
                 faultedRequests.putIfAbsent(
                         name,

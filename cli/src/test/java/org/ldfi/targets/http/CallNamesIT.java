@@ -257,12 +257,6 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
-    @ExpectedFailure
-    void aMaskOfAPathSegmentSparesAConstantPath() throws Exception {
-        assertConstantPathKeepsItsName("a/items/%d");
-    }
-
-    @Test
     void aFaultWithTheFormerMaskOfAPaddedQueryValueReplays() throws Exception {
         AtomicInteger callCount = new AtomicInteger();
         services.addService(

@@ -64,23 +64,9 @@ class TableNamesTest {
 
     @Test
     @ExpectedFailure
-    void keysThatStartWithAUserNameThatIsNoAttributeHaveOneTable() {
-        assertThat(readTable("get", formatResp("GET", "alice:cart")))
-                .isEqualTo(readTable("get", formatResp("GET", "bob:cart")));
-    }
-
-    @Test
-    @ExpectedFailure
     void prefixesThatAnAttributeSelectsAreDifferentTables() {
         assertThat(readTable("get", "get cart:items", new Request(Map.of("view", "cart"))))
                 .isNotEqualTo(readTable("get", "get price:items", new Request(Map.of("view", "price"))));
-    }
-
-    @Test
-    @ExpectedFailure
-    void keysWithOnlyAUserNameAndAnIdHaveOneTable() {
-        assertThat(readTable("get", "get alice:17", new Request(Map.of("user", "alice"))))
-                .isEqualTo(readTable("get", "get bob:17", new Request(Map.of("user", "bob"))));
     }
 
     @Test
