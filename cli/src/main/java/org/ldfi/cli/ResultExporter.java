@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.OfferedKinds;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignResult;
@@ -159,8 +161,9 @@ final class ResultExporter {
                 coverage.getWaivedGapsList().stream()
                         .map(gap -> new CampaignResult.WaivedGap(CoverageCodec.decodeGap(gap), gap.getWaiverReason()))
                         .toList(),
-                coverage.getLimitsList().stream()
-                        .map(CoverageCodec::decodeLimit)
+                Stream.concat(
+                                listMeshLimits().stream(),
+                                coverage.getLimitsList().stream().map(CoverageCodec::decodeLimit))
                         .toList(),
                 CampaignClient.decodeFindings(status).stream()
                         .map(this::convertFinding)
@@ -202,10 +205,23 @@ final class ResultExporter {
                 findUnreachedSteps());
     }
 
+    private Optional<TargetSpec.MeshText> findMesh() {
+        return !targetSpec.isEmpty() && TargetSpec.fromJson(targetSpec) instanceof TargetSpec.MeshText mesh
+                ? Optional.of(mesh)
+                : Optional.empty();
+    }
+
     private @Nullable List<String> findUnreachedSteps() {
-        return !targetSpec.isEmpty() && TargetSpec.fromJson(targetSpec) instanceof TargetSpec.MeshText meshText
-                ? UnreachedSteps.describeSteps(meshText.parseMesh(), options.requests())
-                : null;
+        return findMesh()
+                .map(mesh -> UnreachedSteps.describeSteps(mesh.parseMesh(), options.requests()))
+                .orElse(null);
+    }
+
+    private List<ScopeLimit> listMeshLimits() {
+        return findMesh()
+                .map(mesh -> mesh.parseDocument()
+                        .listLimits(mesh.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes()))
+                .orElse(List.of());
     }
 
     private FindingRecord convertFinding(Finding finding) {

@@ -193,12 +193,9 @@ final class SubmissionOptions {
             if (!spec.runsCommands() && !options.filter().equals(FaultFilter.DEFAULT)) {
                 CampaignSize.checkHasPoints(factory, options);
             }
-            if (spec instanceof TargetSpec.MeshText mesh && mesh.parseMesh().version() > 1) {
-                mesh.parseDocument()
-                        .describeOmissions(
-                                mesh.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes())
-                        .forEach(err::println);
-            } else if (!spec.runsCommands() && options.mode() == SearchOptions.Mode.GUARDED) {
+            boolean mayNeedWholeRun =
+                    spec instanceof TargetSpec.MeshText mesh && mesh.parseMesh().version() > 1;
+            if (!mayNeedWholeRun && !spec.runsCommands() && options.mode() == SearchOptions.Mode.GUARDED) {
                 return null;
             }
             CampaignSize size = CampaignSize.measureSize(factory, options);

@@ -121,9 +121,8 @@ final class ValidateCommand extends Subcommand {
             UnreachedSteps.describeSteps(meshText.parseMesh(), options.requests())
                     .forEach(step -> printField("not reached", step));
             meshText.parseDocument()
-                    .describeOmissions(
-                            meshText.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes())
-                    .forEach(note -> printField("note", note));
+                    .listLimits(meshText.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes())
+                    .forEach(limit -> printField("not covered", limit.message()));
         }
         describeUncalledServices(size).ifPresent(note -> printField("note", note));
         if (!size.evidence().structured() && size.isWholeRun()) {

@@ -6,6 +6,7 @@ import static org.ldfi.cli.CommandResult.runLdfi;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,7 +116,32 @@ class IncidentExamplesTest {
                 .contains("does not support --given");
         assertThat(runLdfi("run", mesh, "--flow", "read", "--scope", "instances", "--output", output)
                         .assertExitCode(ExitCode.OK)
-                        .err())
-                .contains("Flows not tested: peek.", "Scopes not tested: zone-loss.");
+                        .out())
+                .contains("the flows peek", "the scopes zone-loss");
+    }
+
+    @Test
+    void storedVerdictNamesUntestedFlowsAndScopesAndCriticalServices() throws IOException {
+        Path mesh = Files.writeString(directory.resolve("mesh.yaml"), """
+                version: 2
+                flows:
+                  read: {entry: {call: db.get, attempts: 2}}
+                  peek: {entry: {call: db.get}}
+                scopes:
+                  instances: {max_faults: 1}
+                  dependencies: {fault_kinds: [outage], max_faults: 1}
+                services:
+                  db: {replicas: 2, critical: true, endpoints: {get: {}}}
+                """);
+        Path output = directory.resolve("output");
+
+        runLdfi("run", mesh, "--flow", "read", "--scope", "dependencies", "--output", output)
+                .assertExitCode(ExitCode.OK);
+
+        for (String fileName : List.of("result.json", "report.html", "junit.xml", "summary.md")) {
+            assertThat(Files.readString(output.resolve(fileName)))
+                    .as(fileName)
+                    .contains("the flows peek", "the scopes instances", "the critical services db");
+        }
     }
 }

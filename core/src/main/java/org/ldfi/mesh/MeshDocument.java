@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.InputException;
 import org.ldfi.model.NearestName;
+import org.ldfi.model.ScopeLimit;
 
 /**
  * The content of a mesh file.
@@ -78,33 +79,36 @@ public record MeshDocument(List<Mesh> flows, List<CampaignScope> scopes) {
         return candidates.get(names.indexOf(scopeName)).withOverrides(overrides);
     }
 
-    /** Returns one sentence for each kind of thing that a campaign on the flow {@code mesh} with these options does not test. */
-    public List<String> describeOmissions(Mesh mesh, FaultFilter filter, int maxFaults, int maxCrashes) {
-        List<String> sentences = new ArrayList<>();
+    /** Returns the parts of the file that a campaign on the flow {@code mesh} with these options does not test. */
+    public List<ScopeLimit> listLimits(Mesh mesh, FaultFilter filter, int maxFaults, int maxCrashes) {
+        List<ScopeLimit> limits = new ArrayList<>();
         Mesh.Flow flow = mesh.flow();
-        addSentence(
-                sentences,
-                "Flows not tested: ",
+        addLimit(
+                limits,
+                "untested-flows",
+                "the flows ",
                 listFlowNames().stream()
                         .filter(name -> flow != null && !name.equals(flow.name()))
                         .toList());
-        addSentence(
-                sentences,
-                "Scopes not tested: ",
+        addLimit(
+                limits,
+                "untested-scopes",
+                "the scopes ",
                 scopes.stream()
                         .filter(scope -> !scope.isCoveredBy(mesh, filter, maxFaults, maxCrashes))
                         .map(CampaignScope::name)
                         .toList());
-        addSentence(
-                sentences,
-                "The entry may fail under a service-wide fault of these critical services: ",
+        addLimit(
+                limits,
+                "critical-services",
+                "a failure of the entry under a service-wide fault of the critical services ",
                 mesh.listCriticalServices());
-        return sentences;
+        return limits;
     }
 
-    private static void addSentence(List<String> sentences, String prefix, List<String> names) {
+    private static void addLimit(List<ScopeLimit> limits, String kind, String messagePrefix, List<String> names) {
         if (!names.isEmpty()) {
-            sentences.add(prefix + String.join(", ", names) + ".");
+            limits.add(new ScopeLimit(kind, String.join(",", names), messagePrefix + String.join(", ", names)));
         }
     }
 }
