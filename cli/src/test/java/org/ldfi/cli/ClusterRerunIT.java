@@ -60,7 +60,9 @@ class ClusterRerunIT {
             CommandResult moved =
                     runNight("moved", "moved", "--max-faults=1", "--baseline", directory.resolve("monday"));
             assertThat(moved.assertExitCode(ExitCode.FINDINGS).out())
-                    .contains("0 new, 1 ongoing, 0 unknown, 0 resolved");
+                    .contains(
+                            "0 new, 1 worse, 0 ongoing, 0 unknown, 0 resolved",
+                            "it now also fails under crash:vault.0 crash:vault.1");
         } finally {
             shell.runCommand("ldfi cluster down --dir nodes").assertExitCode(ExitCode.OK);
         }

@@ -84,9 +84,9 @@ public final class MarkdownReport {
                     Integer.toString(entry.finding().faults().size()),
                     FindingText.describeShare(entry.finding().requestShare(), result),
                     entry.sentence()
-                            + (FindingText.describeWorsening(entry)
+                            + FindingText.describeWorsening(entry)
                                     .map(text -> " " + text)
-                                    .orElse(""))));
+                                    .orElse("")));
         }
         addTable(List.of("finding", "status", "faults", "requests", "cause"), rows, MAX_ROW_COUNT);
     }
