@@ -1,7 +1,6 @@
 package org.ldfi.model;
 
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -10,7 +9,7 @@ public record Request(Map<String, String> attributes) {
     public static final Request EMPTY = new Request(Map.of());
 
     public Request {
-        attributes = Collections.unmodifiableMap(new TreeMap<>(attributes));
+        attributes = new AttributeMap(attributes);
     }
 
     /** Returns the request with only the attributes named in {@code keys}, or the whole request if there are none. */

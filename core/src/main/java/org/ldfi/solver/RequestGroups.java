@@ -17,22 +17,26 @@ import org.ldfi.model.Request;
 public final class RequestGroups {
     private final List<Request> firstRequests = new ArrayList<>();
     private final Map<Request, Integer> groupsByRequest = new HashMap<>();
-    private final List<IntList> requestIndexesByGroup = new ArrayList<>();
+    private final IntList lastRequestIndexesByGroup = new IntArrayList();
+    /** For each request, the index of the previous request of its group, or -1. */
+    private final int[] previousRequestIndexes;
+
     private final int[] groupsByRequestIndex;
 
     public RequestGroups(SearchOptions options) {
         Interner<Request> keys = new Interner<>();
         groupsByRequestIndex = new int[options.requests().size()];
+        previousRequestIndexes = new int[groupsByRequestIndex.length];
         for (int index = 0; index < groupsByRequestIndex.length; index++) {
             Request request = options.requests().get(index);
             int group = keys.internValue(request.projectAttributes(options.classBy()));
             if (group == firstRequests.size()) {
                 firstRequests.add(request);
-                requestIndexesByGroup.add(new IntArrayList(1));
+                lastRequestIndexesByGroup.add(-1);
                 groupsByRequest.put(request, group);
             }
             groupsByRequestIndex[index] = group;
-            requestIndexesByGroup.get(group).add(index);
+            previousRequestIndexes[index] = lastRequestIndexesByGroup.set(group, index);
         }
     }
 
@@ -60,9 +64,13 @@ public final class RequestGroups {
     /** Returns the indexes of the requests in {@code groups}. */
     public BitSet expandGroups(BitSet groups) {
         BitSet requests = new BitSet();
-        groups.stream()
-                .flatMap(group -> requestIndexesByGroup.get(group).intStream())
-                .forEach(requests::set);
+        groups.stream().forEach(group -> {
+            for (int index = lastRequestIndexesByGroup.getInt(group);
+                    index >= 0;
+                    index = previousRequestIndexes[index]) {
+                requests.set(index);
+            }
+        });
         return requests;
     }
 }

@@ -125,7 +125,8 @@ final class CampaignQueue implements TaskListener {
     }
 
     ExperimentMessage getControlExperiment() {
-        return campaign.getTargetChecks().getControlExperiment(campaign.getDefinition());
+        return campaign.getTargetChecks()
+                .getControlExperiment(campaign.getSearch().getOptions());
     }
 
     TaskEntry createControlEntry() {

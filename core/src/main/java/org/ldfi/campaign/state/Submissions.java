@@ -37,12 +37,13 @@ public final class Submissions {
                 || definition.getExperimentDelayMs() < 0) {
             throw new InputException("max_experiments, max_duration_ms and experiment_delay_ms must not be negative");
         }
-        SearchOptionsMessage options = definition.getSearchOptions();
-        if (options.getSeedsCount() == 0 || options.getRequestsCount() == 0 || options.getMaxFaults() < 0) {
-            throw new InputException("a campaign needs at least one seed, one request and a max_faults of 0 or more");
-        }
         try {
-            new Search(SolverCodec.decodeOptions(options), CampaignData.toLimit(definition.getMaxExperiments()));
+            SearchOptions options = SolverCodec.decodeOptions(definition.getSearchOptions());
+            if (options.seeds().isEmpty() || options.requests().isEmpty() || options.maxFaults() < 0) {
+                throw new InputException(
+                        "a campaign needs at least one seed, one request and a max_faults of 0 or more");
+            }
+            new Search(options, CampaignData.toLimit(definition.getMaxExperiments()));
         } catch (IllegalArgumentException | IndexOutOfBoundsException exception) {
             throw new InputException("invalid search options: " + exception.getMessage(), exception);
         }

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.FailureKind;
@@ -14,6 +13,8 @@ import org.ldfi.campaign.proto.TargetCheckRecord;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerCheck;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.proto.ExperimentMessage;
 import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.OutcomeCode;
@@ -54,12 +55,12 @@ public final class TargetChecks {
     }
 
     /** Returns an experiment that has passed or, without one, the first request with no faults. */
-    public ExperimentMessage getControlExperiment(CampaignDefinition definition) {
+    public ExperimentMessage getControlExperiment(SearchOptions options) {
         return record.hasPassingExperiment()
                 ? record.getPassingExperiment()
                 : ExperimentMessage.newBuilder()
-                        .setSeed(definition.getSearchOptions().getSeeds(0))
-                        .setRequest(definition.getSearchOptions().getRequests(0))
+                        .setSeed(options.seeds().get(0))
+                        .setRequest(SolverCodec.encodeRequest(options.requests().get(0)))
                         .build();
     }
 
