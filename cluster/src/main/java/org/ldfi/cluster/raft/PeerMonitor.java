@@ -26,7 +26,7 @@ final class PeerMonitor {
     private boolean hasReturned;
     private boolean isProbing;
 
-    /** A commit index of this coordinator that the peer has not been seen to reach, and when it was sampled. */
+    /** A commit index of this coordinator that the peer has not been seen to acknowledge, and when it was sampled. */
     private long awaitedIndex;
 
     private long awaitedSinceNanos = System.nanoTime() - MAX_LAG_NANOS;
@@ -53,7 +53,7 @@ final class PeerMonitor {
                 (answer, failure) -> recordAnswer(answer, ownCommitIndex));
     }
 
-    private synchronized void recordAnswer(@Nullable NodeState answer, long ownCommitIndex) {
+    synchronized void recordAnswer(@Nullable NodeState answer, long ownCommitIndex) {
         isProbing = false;
         if ((answer == null) != (state == null)) {
             LOGGER.info(answer == null ? "{} does not answer" : "{} answers", name);
@@ -65,7 +65,7 @@ final class PeerMonitor {
         hasReturned |= state == null || state.getPhase() != answer.getPhase();
         state = answer;
         answerNanos = System.nanoTime();
-        if (answer.getCommitIndex() >= awaitedIndex) {
+        if (answer.getAcknowledgedIndex() >= awaitedIndex) {
             awaitedIndex = ownCommitIndex;
             awaitedSinceNanos = answerNanos;
         }

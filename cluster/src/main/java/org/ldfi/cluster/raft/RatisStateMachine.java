@@ -39,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Passes the entries, snapshots and leadership changes of Ratis to a {@link LogStateMachine}. */
-final class RatisStateMachine extends BaseStateMachine {
+final class RatisStateMachine extends BaseStateMachine implements Acknowledgements.Owner {
     /** What Ratis keeps on the heap for each entry that is not yet compacted, whatever the entry's size. */
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
@@ -55,6 +55,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final LongConsumer leadershipListener;
     private final Consumer<Throwable> failureListener;
     private final SnapshotWriter snapshots = new SnapshotWriter();
+    private final Acknowledgements acknowledgements = new Acknowledgements();
 
     /** Makes the delegate's state and the applied index change together. */
     private final Object applyLock = new Object();
@@ -103,6 +104,11 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public SnapshotWriter getStateMachineStorage() {
         return snapshots;
+    }
+
+    @Override
+    public Acknowledgements getAcknowledgements() {
+        return acknowledgements;
     }
 
     /** Ratis calls this on its writer thread before each sync of the log, and so before it acknowledges an entry. */

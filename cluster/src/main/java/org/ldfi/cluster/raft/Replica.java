@@ -146,6 +146,7 @@ public final class Replica implements Closeable {
                 .setTerm(term)
                 .setLastEntry(lastEntry)
                 .setCommitIndex(raftLog.getLastCommittedIndex())
+                .setAcknowledgedIndex(stateMachine.getAcknowledgements().limitIndex(raftLog.getLastCommittedIndex()))
                 .setAppliedIndex(stateMachine.getAppliedIndex())
                 .setLeader(leaderTerm != 0 && leaderTerm == term);
         monitors.stream()
@@ -243,10 +244,17 @@ public final class Replica implements Closeable {
                     RatisSettings.MAX_ELECTION_TIMEOUT_MS));
         }
         // A follower restarts only if it could rejoin at once.
-        boolean isBehind = peers.size() == monitors.size()
-                && peers.stream().anyMatch(peer -> peer.getLeader() && peer.getCommitIndex() > commitIndex);
-        if (followerStall.isStalled(commitIndex, isBehind)) {
-            throw new IOException("entry " + (commitIndex + 1) + " does not arrive from the leader");
+        boolean canRejoin = peers.size() == monitors.size() && peers.stream().anyMatch(NodeState::getLeader);
+        Acknowledgements acknowledgements = stateMachine.getAcknowledgements();
+        if (canRejoin && acknowledgements.hasDroppedWrites()) {
+            throw new IOException("a snapshot from the leader has replaced queued writes");
+        }
+        long acknowledgedIndex = acknowledgements.limitIndex(commitIndex);
+        boolean isBehind =
+                peers.stream().anyMatch(peer -> peer.getLeader() && peer.getCommitIndex() > acknowledgedIndex);
+        if (followerStall.isStalled(acknowledgedIndex, canRejoin && isBehind)) {
+            throw new IOException(
+                    "entry " + (acknowledgedIndex + 1) + " does not arrive from the leader, or is not acknowledged");
         }
     }
 

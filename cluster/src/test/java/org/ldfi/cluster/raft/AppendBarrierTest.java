@@ -11,6 +11,8 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -20,7 +22,13 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.TimeDuration;
 import org.junit.jupiter.api.AfterEach;
@@ -28,12 +36,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Repeats an append to a real follower whose sync waits for the test. */
+/** Sends appends to a real follower whose sync waits for the test. */
 class AppendBarrierTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final long SNAPSHOT_INDEX = 100;
 
     private final RaftGroupId groupId = RaftGroupId.randomId();
     private final CompletableFuture<Void> sync = new CompletableFuture<>();
+    private final CompletableFuture<Void> syncStart = new CompletableFuture<>();
+    private final Acknowledgements acknowledgements = new Acknowledgements();
     private RaftServer server;
 
     @BeforeEach
@@ -52,12 +63,7 @@ class AppendBarrierTest {
         server = AppendBarrier.wrapServer(RaftServer.newBuilder()
                 .setServerId(follower.getId())
                 .setGroup(RaftGroup.valueOf(groupId, follower))
-                .setStateMachine(new BaseStateMachine() {
-                    @Override
-                    public CompletableFuture<Void> flush(long logIndex) {
-                        return sync;
-                    }
-                })
+                .setStateMachine(new StubStateMachine())
                 .setProperties(properties)
                 .build());
         server.start();
@@ -96,6 +102,52 @@ class AppendBarrierTest {
         assertThat(repeated).isCompletedExceptionally();
     }
 
+    @Test
+    void appendsAreAcknowledgedAfterASnapshotHasDroppedAQueuedWrite() throws IOException {
+        var syncing = server.appendEntriesAsync(createAppend());
+        assertThat(syncStart).succeedsWithin(TIMEOUT);
+        var queued = server.appendEntriesAsync(createAppendAt(1));
+        assertThat(acknowledgements.limitIndex(SNAPSHOT_INDEX)).isEqualTo(-1);
+        assertThat(acknowledgements.hasDroppedWrites()).isFalse();
+
+        server.installSnapshot(createSnapshot());
+        sync.complete(null);
+
+        assertThat(server.appendEntriesAsync(createAppendAt(SNAPSHOT_INDEX + 1)))
+                .succeedsWithin(TIMEOUT)
+                .returns(SNAPSHOT_INDEX + 1, AppendEntriesReplyProto::getMatchIndex);
+        assertThat(syncing).isCompletedExceptionally();
+        assertThat(queued).isCompletedExceptionally();
+        assertThat(acknowledgements.limitIndex(SNAPSHOT_INDEX + 1)).isEqualTo(SNAPSHOT_INDEX + 1);
+        assertThat(acknowledgements.hasDroppedWrites()).isTrue();
+    }
+
+    private InstallSnapshotRequestProto createSnapshot() {
+        byte[] data = {1};
+        return InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createAppend().getServerRequest())
+                .setLeaderTerm(1)
+                .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                        .setRequestId("snapshot")
+                        .setTermIndex(TermIndex.valueOf(1, SNAPSHOT_INDEX).toProto())
+                        .setDone(true)
+                        .addFileChunks(FileChunkProto.newBuilder()
+                                .setFilename("sm/snapshot.1_" + SNAPSHOT_INDEX)
+                                .setTotalSize(data.length)
+                                .setData(ByteString.copyFrom(data))
+                                .setFileDigest(
+                                        ByteString.copyFrom(MD5FileUtil.newMD5().digest(data)))
+                                .setDone(true)))
+                .build();
+    }
+
+    private AppendEntriesRequestProto createAppendAt(long index) {
+        AppendEntriesRequestProto.Builder request = createAppend().toBuilder()
+                .setPreviousLog(TermIndex.valueOf(1, index - 1).toProto());
+        request.getEntriesBuilder(0).setIndex(index);
+        return request.build();
+    }
+
     private AppendEntriesRequestProto createAppend() {
         return AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
@@ -108,5 +160,43 @@ class AppendBarrierTest {
                         .setTerm(1)
                         .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance()))
                 .build();
+    }
+
+    private final class StubStateMachine extends BaseStateMachine implements Acknowledgements.Owner {
+        private volatile boolean isPaused;
+        private volatile SnapshotInfo snapshot;
+
+        @Override
+        public Acknowledgements getAcknowledgements() {
+            return acknowledgements;
+        }
+
+        @Override
+        public CompletableFuture<Void> flush(long logIndex) {
+            syncStart.complete(null);
+            return sync;
+        }
+
+        @Override
+        public void pause() {
+            isPaused = true;
+        }
+
+        @Override
+        public LifeCycle.State getLifeCycleState() {
+            return isPaused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+        }
+
+        @Override
+        public void reinitialize() {
+            isPaused = false;
+            snapshot = new FileListSnapshotInfo(List.of(), 1, SNAPSHOT_INDEX);
+            setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+
+        @Override
+        public SnapshotInfo getLatestSnapshot() {
+            return snapshot;
+        }
     }
 }
