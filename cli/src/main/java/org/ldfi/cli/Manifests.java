@@ -4,7 +4,9 @@ import java.util.UUID;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.report.store.CampaignManifest;
+import org.ldfi.solver.RequestTable;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.SearchOptionsMessage;
 import org.ldfi.targets.TargetSpec;
 
 /** Derives an output directory's manifest from a campaign definition. */
@@ -32,7 +34,7 @@ final class Manifests {
         PinnedTarget target = definition.getTarget();
         CampaignDefinition.Builder identity = CampaignDefinition.newBuilder()
                 .setExperimentDelayMs(definition.getExperimentDelayMs())
-                .setSearchOptions(definition.getSearchOptions().toBuilder()
+                .setSearchOptions(expandRequests(definition.getSearchOptions())
                         .clearWorkerCount()
                         .clearWarmStart()
                         .clearWarmProbes());
@@ -42,5 +44,14 @@ final class Manifests {
             identity.setTarget(target.toBuilder().clearVersion());
         }
         return UUID.nameUUIDFromBytes(identity.build().toByteArray()).toString();
+    }
+
+    /** Output directories store the identity, so it digests the requests as the first format encoded them. */
+    private static SearchOptionsMessage.Builder expandRequests(SearchOptionsMessage options) {
+        SearchOptionsMessage.Builder expanded = options.toBuilder().clearRequestTable();
+        RequestTable.decodeRequests(options.getRequestTable())
+                .forEach(request -> expanded.addLegacyRequests(
+                        SolverCodec.encodeRequest(request).toByteString()));
+        return expanded;
     }
 }

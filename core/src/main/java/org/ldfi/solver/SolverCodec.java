@@ -40,9 +40,7 @@ public final class SolverCodec {
                 .setMaxFaults(options.maxFaults())
                 .setMaxCrashes(options.maxCrashes())
                 .addAllSeeds(options.seeds())
-                .addAllRequests(options.requests().stream()
-                        .map(SolverCodec::encodeRequest)
-                        .toList())
+                .setRequestTable(RequestTable.encodeRequests(options.requests().iterator()))
                 .addAllFaultKinds(options.filter().kinds().stream()
                         .map(FaultKind::getLabel)
                         .toList())
@@ -61,14 +59,25 @@ public final class SolverCodec {
                 .build();
     }
 
+    /** Returns {@code message} with the requests of formats 1 to 4 converted to a {@link RequestTable}. */
+    public static SearchOptionsMessage upgradeOptions(SearchOptionsMessage message) {
+        if (message.getLegacyRequestsCount() == 0) {
+            return message;
+        }
+        return message.toBuilder()
+                .clearLegacyRequests()
+                .setRequestTable(RequestTable.encodeRequests(message.getLegacyRequestsList().stream()
+                        .map(encoded -> decodeRequest(parseMessage(RequestMessage.parser(), encoded)))
+                        .iterator()))
+                .build();
+    }
+
     public static SearchOptions decodeOptions(SearchOptionsMessage message) {
         return new SearchOptions(
                 message.getMaxFaults(),
                 message.getMaxCrashes(),
                 message.getSeedsList().stream().toList(),
-                message.getRequestsList().stream()
-                        .map(SolverCodec::decodeRequest)
-                        .toList(),
+                RequestTable.decodeRequests(upgradeOptions(message).getRequestTable()),
                 new FaultFilter(
                         message.getFaultKindsList().stream()
                                 .map(FaultKind::parse)

@@ -116,12 +116,14 @@ final class Leader {
 
     CompletableFuture<SubmitReply> submitCampaign(SubmitRequest request) {
         proposer.checkBacklog();
-        Submissions.validateDefinition(request.getDefinition());
-        Submission.Builder submission =
-                Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
-        CompletableFuture<SubmitReply> reply = new CompletableFuture<>();
-        proposeSubmission(submission.build(), reply);
-        return reply;
+        return sizeLimit.admitSubmission(request, () -> {
+            Submissions.validateDefinition(request.getDefinition());
+            Submission.Builder submission =
+                    Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
+            CompletableFuture<SubmitReply> reply = new CompletableFuture<>();
+            proposeSubmission(submission.build(), reply);
+            return reply;
+        });
     }
 
     /** Before a campaign is resumed, its history is replayed in entries of their own, so that none takes long. */

@@ -66,6 +66,14 @@ final class CampaignData {
         return new CampaignData(lists);
     }
 
+    /** Rewrites the definition in the current format. */
+    void upgradeDefinition() {
+        ByteString upgraded = Submissions.upgradeDefinition(readDefinition()).toByteString();
+        definition.clearItems();
+        definition.addItem(upgraded, 0);
+        definition.flushTail();
+    }
+
     CampaignDefinition readDefinition() {
         return SolverCodec.parseMessage(CampaignDefinition.parser(), readEncodedDefinition());
     }

@@ -34,6 +34,7 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.model.InputException;
+import org.ldfi.solver.SearchVersion;
 
 /** Applies log entries. Every command is idempotent, and is checked against logged facts alone. */
 public final class CampaignStateMachine {
@@ -131,6 +132,16 @@ public final class CampaignStateMachine {
                 .filter(campaign -> request.getResume() && campaign.needsReplay(request.getDefinition()));
     }
 
+    /** Returns whether {@code request} would create a campaign, or continue one that has ended. */
+    public boolean startsSearch(SubmitRequest request) {
+        Step step = new Step(appliedIndex + 1, timeMs, SearchVersion.CURRENT, FORMAT_VERSION);
+        return findCampaign(request.getDefinition())
+                .map(campaign -> request.getResume()
+                        && !campaign.isRunning()
+                        && campaign.canResume(request.getDefinition(), step))
+                .orElse(true);
+    }
+
     /** Returns a retained campaign, or throws {@link InputException}. */
     public Campaign getCampaign(long campaignId) {
         Campaign campaign = campaignsById.get(campaignId);
@@ -185,7 +196,7 @@ public final class CampaignStateMachine {
         assembler.getPendingChunks().clear();
         assembler.getPendingChunks().addAll(header.getPendingChunksList());
         for (int index = 0; index < header.getCampaignCount(); index++) {
-            putCampaign(StateSnapshot.readCampaign(pool, input));
+            putCampaign(StateSnapshot.readCampaign(pool, input, header.getFormatVersion()));
         }
     }
 
@@ -224,12 +235,13 @@ public final class CampaignStateMachine {
     }
 
     private SubmitReply applySubmission(Submission submission, Step step) {
-        CampaignDefinition definition = submission.getRequest().getDefinition();
+        CampaignDefinition definition =
+                Submissions.upgradeDefinition(submission.getRequest().getDefinition());
         Campaign campaign = findCampaign(definition).orElse(null);
         boolean isNew = campaign == null;
         if (campaign == null) {
             checkCampaignLimit(step);
-            campaign = Submissions.createCampaign(++lastCampaignId, submission, pool, step);
+            campaign = Submissions.createCampaign(++lastCampaignId, definition, submission.getEpochMs(), pool, step);
         } else if (!Submissions.isSameCampaign(campaign.getDefinition(), definition)) {
             campaign.discardReplay();
             throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "
@@ -261,7 +273,8 @@ public final class CampaignStateMachine {
         }
     }
 
-    private Optional<Campaign> findCampaign(CampaignDefinition definition) {
+    /** Returns the campaign with the submission key of {@code definition}. */
+    public Optional<Campaign> findCampaign(CampaignDefinition definition) {
         return campaignsById.values().stream()
                 .filter(other -> other.getSubmissionKey().equals(definition.getSubmissionKey()))
                 .findFirst();

@@ -40,9 +40,13 @@ final class StateSnapshot implements LogStateMachine.Snapshot {
         }
     }
 
-    static Campaign readCampaign(BlobPool pool, InputStream input) throws IOException {
+    static Campaign readCampaign(BlobPool pool, InputStream input, int formatVersion) throws IOException {
         CampaignRecord record = readMessage(CampaignRecord.parser(), input);
-        return new Campaign(record, CampaignData.readFrom(pool, input, record.getChunkCountsList()));
+        CampaignData data = CampaignData.readFrom(pool, input, record.getChunkCountsList());
+        if (formatVersion < CampaignStateMachine.FORMAT_VERSION) {
+            data.upgradeDefinition();
+        }
+        return new Campaign(record, data);
     }
 
     static <T> T readMessage(Parser<T> parser, InputStream input) throws IOException {

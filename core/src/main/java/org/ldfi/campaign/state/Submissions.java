@@ -4,9 +4,9 @@ import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.PinnedTarget;
-import org.ldfi.campaign.proto.Submission;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.proto.SearchOptionsMessage;
 
@@ -49,6 +49,13 @@ public final class Submissions {
         }
     }
 
+    /** Returns {@code definition} in the current format. */
+    static CampaignDefinition upgradeDefinition(CampaignDefinition definition) {
+        return definition.toBuilder()
+                .setSearchOptions(SolverCodec.upgradeOptions(definition.getSearchOptions()))
+                .build();
+    }
+
     /** Returns whether two definitions ask the same question, whatever their budgets, labels and tuning. */
     static boolean isSameCampaign(CampaignDefinition first, CampaignDefinition second) {
         return identifyTarget(first.getTarget()).equals(identifyTarget(second.getTarget()))
@@ -64,8 +71,7 @@ public final class Submissions {
         }
     }
 
-    static Campaign createCampaign(long id, Submission submission, BlobPool pool, Step step) {
-        CampaignDefinition definition = submission.getRequest().getDefinition();
+    static Campaign createCampaign(long id, CampaignDefinition definition, long epochMs, BlobPool pool, Step step) {
         CampaignRecord.Builder record = CampaignRecord.newBuilder()
                 .setMaxExperiments(definition.getMaxExperiments())
                 .setMaxDurationMs(definition.getMaxDurationMs())
@@ -81,7 +87,7 @@ public final class Submissions {
                 .setTargetDigest(definition.getTarget().getDigest())
                 .setTargetVersion(definition.getTarget().getVersion())
                 .setMaxFaults(definition.getSearchOptions().getMaxFaults())
-                .setSubmittedAtEpochMs(submission.getEpochMs());
+                .setSubmittedAtEpochMs(epochMs);
         return new Campaign(record.build(), CampaignData.create(pool, definition));
     }
 

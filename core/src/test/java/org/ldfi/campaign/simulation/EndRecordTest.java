@@ -9,12 +9,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.LogStateMachine;
@@ -34,11 +34,14 @@ import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.campaign.state.LossyUpgrades;
 import org.ldfi.mesh.emulator.PlainEmulator;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.Finding;
+import org.ldfi.solver.RequestTable;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
@@ -95,10 +98,13 @@ class EndRecordTest {
     @Test
     void anExportOfSeveralPartsIsAdoptedWhole() {
         CampaignDefinition.Builder definition = defineCampaign("example", 2);
-        definition
-                .getSearchOptionsBuilder()
-                .getRequestsBuilderList()
-                .forEach(request -> request.addKeys("zzz").addValues("x".repeat(50_000)));
+        var requests = RequestTable.decodeRequests(definition.getSearchOptions().getRequestTable()).stream()
+                .map(request -> {
+                    var attributes = new TreeMap<>(request.attributes());
+                    attributes.put("zzz", "x".repeat(50_000));
+                    return new Request(attributes);
+                });
+        definition.getSearchOptionsBuilder().setRequestTable(RequestTable.encodeRequests(requests.iterator()));
         cluster.checker.comparesWithOracle = false;
         cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS);
 
@@ -202,20 +208,17 @@ class EndRecordTest {
     }
 
     @Test
-    @ExpectedFailure
-    void aLogWithoutEndRecordsKeepsTheExitFindingOfACancelledCampaign() {
-        assertFormat3KeepsFindings(
-                cancelAfterExitFinding(defineCampaign("example", 2).setExperimentDelayMs(100)));
+    void anUpgradeThatLosesTheExitFindingOfACancelledCampaignIsDetected() {
+        assertFormat3IsLossy(cancelAfterExitFinding(defineCampaign("example", 2).setExperimentDelayMs(100)));
     }
 
     @Test
-    @ExpectedFailure
-    void aLogWithoutEndRecordsKeepsTheInferredFindingsOfACancelledCampaign() {
+    void anUpgradeThatLosesTheInferredFindingsOfACancelledCampaignIsDetected() {
         long id = cluster.submit(defineInferredCampaign().setExperimentDelayMs(100));
         cluster.simulator.runUntil(() -> cluster.getCampaign(id).getStatus(0).getFindingsCount() > 1, TIMEOUT_MS);
         assertThat(cancelCampaign(id).getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_CANCELLED);
 
-        assertFormat3KeepsFindings(id);
+        assertFormat3IsLossy(id);
     }
 
     @Test
@@ -232,6 +235,7 @@ class EndRecordTest {
 
         assertThat(replayLog(cluster, EndRecordTest::convertToFormat3).getRunningCampaigns())
                 .hasSize(1);
+        assertFormat3IsLossy(id);
     }
 
     @Test
@@ -353,10 +357,11 @@ class EndRecordTest {
         return id;
     }
 
-    private void assertFormat3KeepsFindings(long id) {
-        assertThat(listFindingIds(
-                        replayLog(cluster, EndRecordTest::convertToFormat3).getCampaign(id)))
-                .isEqualTo(listFindingIds(cluster.getCampaign(id)));
+    private void assertFormat3IsLossy(long id) {
+        assertThat(LossyUpgrades.findAffectedCampaigns(replayLog(cluster, EndRecordTest::convertToFormat3)))
+                .containsExactly(id);
+        assertThat(LossyUpgrades.findAffectedCampaigns(replayLog(cluster, entry -> {})))
+                .isEmpty();
     }
 
     private CampaignStatus cancelCampaign(long id) {

@@ -1,21 +1,66 @@
 package org.ldfi.campaign.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.Request;
+import org.ldfi.solver.RequestTable;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 
 class SizeLimitTest {
+    @Test
+    void concurrentSubmissionsAreAdmittedOnlyWhileTheyFit() {
+        SimulatedCluster cluster = SimulatedCluster.start(1, CoordinatorOptions.DEFAULT.withMaxRunningBytes(1_000_000));
+        CampaignDefinition.Builder first = defineSampledCampaign(cluster, "first");
+        CampaignDefinition.Builder second = defineSampledCampaign(cluster, "second");
+
+        assertThatThrownBy(() -> cluster.call(coordinator -> CompletableFuture.allOf(
+                                coordinator.submitCampaign(SubmitRequest.newBuilder()
+                                        .setDefinition(first)
+                                        .build()),
+                                coordinator.submitCampaign(SubmitRequest.newBuilder()
+                                        .setDefinition(second)
+                                        .build()))
+                        .thenApply(unused -> "admitted")))
+                .hasMessageContaining("wait for a campaign to end");
+
+        assertThat(streamCommands(cluster).filter(Command::hasSubmission)).hasSize(1);
+        assertThat(cluster.submit(first)).isEqualTo(1);
+        cluster.call(coordinator -> coordinator.cancelCampaign(
+                CancelRequest.newBuilder().setCampaignId(1).build()));
+        assertThat(cluster.submit(second)).isEqualTo(2);
+        assertThatThrownBy(() -> cluster.resume(first)).hasMessageContaining("wait for a campaign to end");
+        assertThat(cluster.getCampaign(2).isRunning()).isTrue();
+    }
+
+    @Test
+    void aCampaignWhoseDecodedRequestsExceedTheLimitIsNotLogged() {
+        SimulatedCluster cluster = SimulatedCluster.start(1, CoordinatorOptions.DEFAULT.withMaxRunningBytes(100_000));
+        CampaignDefinition.Builder definition = defineSampledCampaign(cluster, "large");
+        assertThat(definition.build().getSerializedSize()).isLessThan(10_000);
+
+        assertThatThrownBy(() -> cluster.submit(definition)).hasMessageContaining("use fewer requests or seeds");
+
+        assertThat(streamCommands(cluster)).noneMatch(Command::hasSubmission);
+    }
+
     @Test
     void aCampaignThatIsTooLargeEndsWithItsFindingsWhileAnotherFinishes() {
         SimulatedCluster cluster = SimulatedCluster.start(4, CoordinatorOptions.DEFAULT.withMaxRunningBytes(60_000));
@@ -56,10 +101,23 @@ class SizeLimitTest {
         cluster.resume(definition.setMaxExperiments(1_100));
 
         assertThat(cluster.awaitEnd(id, 100_000).getExperimentCount()).isEqualTo(1_100);
-        assertThat(cluster.consensus.committed.stream()
-                        .flatMap(entry ->
-                                SolverCodec.parseMessage(LogEntry.parser(), entry.data()).getCommandsList().stream())
-                        .filter(Command::hasReplayCampaignId))
-                .hasSizeGreaterThan(1);
+        assertThat(streamCommands(cluster).filter(Command::hasReplayCampaignId)).hasSizeGreaterThan(1);
+    }
+
+    private static Stream<Command> streamCommands(SimulatedCluster cluster) {
+        return cluster.consensus.committed.stream()
+                .flatMap(entry -> SolverCodec.parseMessage(LogEntry.parser(), entry.data()).getCommandsList().stream());
+    }
+
+    private static CampaignDefinition.Builder defineSampledCampaign(SimulatedCluster cluster, String name) {
+        cluster.checker.comparesWithOracle = false;
+        CampaignDefinition.Builder definition =
+                cluster.defineCampaign(name, Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN);
+        definition
+                .getSearchOptionsBuilder()
+                .setRequestTable(RequestTable.encodeRequests(IntStream.range(0, 1000)
+                        .mapToObj(index -> new Request(Map.of("session", "s" + index)))
+                        .iterator()));
+        return definition.setExperimentDelayMs(20_000);
     }
 }
