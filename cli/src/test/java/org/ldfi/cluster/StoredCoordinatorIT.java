@@ -38,7 +38,16 @@ class StoredCoordinatorIT {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"1, killed", "1, stopped", "2, killed", "2, stopped", "3, killed", "3, stopped", "4, killed"})
+    @CsvSource({
+        "1, killed",
+        "1, stopped",
+        "2, killed",
+        "2, stopped",
+        "3, killed",
+        "3, stopped",
+        "4, killed",
+        "4, stopped"
+    })
     void anUpgradeKeepsCampaignsVerdictsAndExperiments(int formatVersion, String shutdown) throws IOException {
         boolean isReconstructed = formatVersion < 4 && shutdown.equals("killed");
         Path archive = Path.of("cli/src/test/resources/org/ldfi/cluster/coordinator-v" + formatVersion + ".zip");
@@ -48,7 +57,12 @@ class StoredCoordinatorIT {
             if (formatVersion == 1) {
                 renameGroupDirectory(cluster.getDirectory());
             }
-            cluster.startAll();
+            if (isReconstructed) {
+                cluster.startNode("coordinator", "coordinator-0", "--allow-lossy-upgrade");
+                cluster.awaitLeader();
+            } else {
+                cluster.startAll();
+            }
 
             try (RemoteCluster remote = RemoteCluster.connect(cluster.getRoot())) {
                 // Its budget is spent, so a new search could not confirm its findings again.

@@ -7,9 +7,11 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.launch.JvmSizing;
 import org.ldfi.cluster.node.CoordinatorNode;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs one coordinator. */
@@ -20,6 +22,9 @@ public final class CoordinatorCommand extends NodeCommand {
             paramLabel = "ADDRESS",
             description = "The address to listen on, such as 0.0.0.0. Default: the coordinator's host in cluster.json.")
     private @Nullable String bindHost;
+
+    @Mixin
+    private UpgradeOption upgrade;
 
     @Override
     void checkName(ClusterConfig config, String nodeName) {
@@ -34,6 +39,9 @@ public final class CoordinatorCommand extends NodeCommand {
     @Override
     void runNode(ClusterDirectory directory, String nodeName, Path nodeDirectory, CountDownLatch stop)
             throws IOException, InterruptedException {
+        if (!MarkerFile.LOSSY_UPGRADE_ALLOWED.exists(directory)) {
+            upgrade.checkLog(directory, nodeDirectory);
+        }
         new CoordinatorNode(directory, nodeName, nodeDirectory, bindHost).run(stop);
     }
 }

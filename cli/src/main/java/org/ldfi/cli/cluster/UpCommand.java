@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.config.CoordinatorAddress;
 import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.launch.LocalClusters;
 import org.ldfi.cluster.launch.Shutdown;
+import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.model.InputException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,9 +25,25 @@ final class UpCommand extends DirectoryCommand {
     @Mixin
     private LaunchOptions launch;
 
+    @Mixin
+    private UpgradeOption upgrade;
+
     @Override
     int run(ClusterDirectory directory) throws IOException, InterruptedException {
-        return directory.hasConfig() ? restartCluster(directory) : createCluster(directory);
+        if (!directory.hasConfig()) {
+            return createCluster(directory);
+        }
+        for (CoordinatorAddress node : directory.readConfig().listNodes()) {
+            upgrade.checkLog(directory, new DataDirectoryRecord(directory, node.name()).findDataDirectory());
+        }
+        if (upgrade.isLossAllowed()) {
+            MarkerFile.LOSSY_UPGRADE_ALLOWED.create(directory);
+        }
+        try {
+            return restartCluster(directory);
+        } finally {
+            MarkerFile.LOSSY_UPGRADE_ALLOWED.delete(directory);
+        }
     }
 
     private int createCluster(ClusterDirectory directory) throws IOException, InterruptedException {

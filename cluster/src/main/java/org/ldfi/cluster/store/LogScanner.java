@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -64,6 +65,19 @@ final class LogScanner {
         return last;
     }
 
+    /** Passes each valid entry after the latest snapshot to {@code consumer}, in order. */
+    void readEntriesAfterSnapshot(Consumer<LogEntryProto> consumer) throws IOException {
+        for (LogSegmentPath segment : listSegments()) {
+            if (!obsoleteSegments.contains(segment.getPath())) {
+                List<LogEntryProto> entries = new ArrayList<>();
+                readEntries(segment, entries::add);
+                entries.stream()
+                        .filter(entry -> entry.getIndex() > snapshotIndex)
+                        .forEachOrdered(consumer);
+            }
+        }
+    }
+
     private List<LogSegmentPath> listSegments() throws IOException {
         try (Stream<Path> paths = Files.list(files.getSegmentDirectory())) {
             return paths.map(LogSegmentPath::matchLogSegment)
@@ -82,7 +96,7 @@ final class LogScanner {
             return;
         }
         List<Entry> entries = new ArrayList<>();
-        Exception failure = readEntries(segment, entries);
+        Exception failure = readEntries(segment, entry -> entries.add(Entry.of(entry)));
         long endIndex = entries.isEmpty()
                 ? -1
                 : entries.get(entries.size() - 1).position().getIndex();
@@ -103,8 +117,8 @@ final class LogScanner {
         }
     }
 
-    /** Adds the valid entries to {@code entries}, and returns why the rest of the file is invalid, if it is. */
-    private static @Nullable Exception readEntries(LogSegmentPath segment, List<Entry> entries) {
+    /** Passes the valid entries to {@code consumer}, and returns why the rest of the file is invalid, if it is. */
+    private static @Nullable Exception readEntries(LogSegmentPath segment, Consumer<LogEntryProto> consumer) {
         try {
             LogSegment.readSegmentFile(
                     segment.getPath().toFile(),
@@ -112,7 +126,7 @@ final class LogScanner {
                     RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
                     CorruptionPolicy.EXCEPTION,
                     null,
-                    entry -> entries.add(Entry.of(entry)));
+                    consumer);
             return null;
         } catch (IOException | RuntimeException e) {
             return e;

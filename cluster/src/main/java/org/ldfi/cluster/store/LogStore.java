@@ -109,6 +109,11 @@ public final class LogStore implements Closeable {
         return positions.isEmpty() ? -1 : positions.get(0).getIndex();
     }
 
+    /** Returns the files of Ratis in {@code dataDirectory}, which need not be locked. */
+    static RaftFiles locateRaftFiles(Path dataDirectory) throws IOException {
+        return findRaftFiles(dataDirectory.resolve(LOG_DIRECTORY_NAME).resolve(RAFT_DIRECTORY_NAME));
+    }
+
     public Path getDataDirectory() {
         return dataDirectory;
     }

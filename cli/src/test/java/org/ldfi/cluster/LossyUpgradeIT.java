@@ -1,0 +1,75 @@
+package org.ldfi.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.cli.ExitCode;
+
+/** Starts the killed coordinators of the releases without end records. */
+class LossyUpgradeIT {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theLogIsRefusedAndUnchanged(int formatVersion) throws IOException {
+        TestCluster cluster = installKilledCoordinator(formatVersion);
+        Path dataDirectory = cluster.getDirectory().getDataDirectory("coordinator-0");
+        Map<Path, ByteString> expected = readTree(dataDirectory);
+        try {
+            cluster.runClusterCommand("up").assertRefused("campaigns [1, 2, 3, 4, 5]");
+            runLdfi("coordinator", "--dir", cluster.getRoot(), "--name", "coordinator-0")
+                    .assertRefused("ldfi cluster down --dir " + cluster.getRoot());
+
+            assertThat(readTree(dataDirectory)).isEqualTo(expected);
+        } finally {
+            cluster.runClusterCommand("down");
+        }
+    }
+
+    @Test
+    void theOptionIsNeededOnlyForTheFirstStart() throws IOException {
+        TestCluster cluster = installKilledCoordinator(3);
+        try {
+            cluster.runClusterCommand("up", "--workers", 1, "--allow-lossy-upgrade")
+                    .assertExitCode(ExitCode.OK);
+            cluster.runClusterCommand("up").assertExitCode(ExitCode.OK);
+        } finally {
+            cluster.runClusterCommand("down");
+        }
+    }
+
+    private TestCluster installKilledCoordinator(int formatVersion) throws IOException {
+        TestCluster cluster = new TestCluster(directory.resolve("cluster"));
+        try (FileSystem fixture = FileSystems.newFileSystem(
+                Path.of("cli/src/test/resources/org/ldfi/cluster/coordinator-v" + formatVersion + ".zip"))) {
+            StoredCoordinatorIT.installFixture(cluster, fixture, "killed");
+        }
+        return cluster;
+    }
+
+    private static Map<Path, ByteString> readTree(Path root) throws IOException {
+        Map<Path, ByteString> contents = new TreeMap<>();
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                contents.put(
+                        path,
+                        Files.isDirectory(path) ? ByteString.EMPTY : ByteString.copyFrom(Files.readAllBytes(path)));
+            }
+        }
+        return contents;
+    }
+}

@@ -1,0 +1,75 @@
+package org.ldfi.cluster.store;
+
+import com.google.protobuf.ByteString;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.campaign.state.LossyUpgrades;
+import org.ldfi.cluster.embedded.FileArchiveStore;
+import org.ldfi.cluster.proto.LogPosition;
+import org.ldfi.files.SyncedFiles;
+import org.ldfi.solver.SolverCodec;
+
+/** Replays the log of a release before 0.4.0 in a temporary directory. It only reads the data directory. */
+public final class TrialUpgrade {
+    private TrialUpgrade() {}
+
+    /** Returns the ids of the ended campaigns that would lose findings or failing sets if this release opened the log. */
+    public static List<Long> findAffectedCampaigns(Path dataDirectory) throws IOException {
+        RaftFiles files;
+        LogScanner scanner;
+        AtomicBoolean isLastEntryOld = new AtomicBoolean();
+        try {
+            files = LogStore.locateRaftFiles(dataDirectory);
+            scanner = new LogScanner(files);
+            readEntries(scanner, (stored, entry) -> isLastEntryOld.set(!LossyUpgrades.hasEndRecords(entry)));
+        } catch (NoSuchFileException | DamagedLogException e) {
+            // A missing or damaged log is never applied: the coordinator copies the log of a peer.
+            return List.of();
+        }
+        return isLastEntryOld.get() ? replayLog(files.getSnapshots(), scanner) : List.of();
+    }
+
+    private static List<Long> replayLog(SnapshotFiles snapshots, LogScanner scanner) throws IOException {
+        Path archiveDirectory = Files.createTempDirectory("ldfi-upgrade");
+        try {
+            CampaignStateMachine state =
+                    new CampaignStateMachine(new FileArchiveStore(archiveDirectory.resolve("archive")));
+            List<LogPosition> positions = snapshots.listPositions();
+            if (!positions.isEmpty()) {
+                try (InputStream input =
+                        new BufferedInputStream(Files.newInputStream(snapshots.getFile(positions.get(0))))) {
+                    state.restoreSnapshot(input);
+                }
+            }
+            List<Long> previouslyAffectedIds = LossyUpgrades.findAffectedCampaigns(state);
+            readEntries(scanner, (stored, entry) -> state.applyEntry(stored.getIndex(), stored.getTerm(), entry));
+            return LossyUpgrades.findAffectedCampaigns(state).stream()
+                    .filter(id -> !previouslyAffectedIds.contains(id))
+                    .toList();
+        } finally {
+            SyncedFiles.deleteTree(archiveDirectory);
+        }
+    }
+
+    private static void readEntries(LogScanner scanner, BiConsumer<LogEntryProto, LogEntry> consumer)
+            throws IOException {
+        scanner.readEntriesAfterSnapshot(stored -> {
+            ByteString data = ByteString.copyFrom(
+                    stored.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+            // The entries of Ratis and the voter changes do not start with the tag of this field.
+            if (!data.isEmpty() && data.byteAt(0) == LogEntry.FORMAT_VERSION_FIELD_NUMBER << 3) {
+                consumer.accept(stored, SolverCodec.parseMessage(LogEntry.parser(), data));
+            }
+        });
+    }
+}
