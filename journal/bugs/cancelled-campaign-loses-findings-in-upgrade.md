@@ -1,10 +1,11 @@
-# An upgrade of killed coordinators loses findings of a cancelled campaign (open)
+# An upgrade of killed coordinators loses findings of a cancelled campaign
 
 - **Found by** a model developer, while fixing `cancelled-campaign-runs-after-upgrade`.
 - **Symptom:** a cluster of 0.3.0 cancelled a campaign with one finding from exits of its target, and 8 experiments. After a kill and the upgrade it had no finding,
   6 experiments, and a notice. A finding of the inferred search gets another id.
 - **Cause:** those releases logged a failed attempt with its task id, and without its experiment. The causes of the inferred search come from a model that is not logged.
-- **Tests:** `EndRecordTest.aLogWithoutEndRecordsKeepsTheExitFindingOfACancelledCampaign` and `...KeepsTheInferredFindingsOfACancelledCampaign`, which are expected to fail.
+- **Fix:** such a log is refused; see [upgrade-after-kill-loses-lineage.md](upgrade-after-kill-loses-lineage.md).
+- **Tests:** `EndRecordTest.anUpgradeThatLosesTheExitFindingOfACancelledCampaignIsDetected` and `...TheInferredFindingsOfACancelledCampaignIsDetected`.
 - **To avoid it:** run `cluster down` with the old release, or resume the campaign after the upgrade.
 
 | option | result |
