@@ -1,7 +1,6 @@
 package org.ldfi.cli;
 
 import java.nio.file.Path;
-import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.StoreJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -13,7 +12,7 @@ final class ExperimentsCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        CampaignDirectory.open(path)
+        InterruptedRuns.openDirectory(path, getErr())
                 .forEachExperiment(
                         experiment -> getOut().print(StoreJson.MAPPER.writeValueAsString(experiment) + "\n"));
         return ExitCode.OK;

@@ -50,7 +50,7 @@ final class ExplainCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        CampaignDirectory directory = CampaignDirectory.open(path);
+        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         SearchOptions options = directory.readManifest().options();
         Request request = requestSelector.selectRequest(options.requests());
         Experiment query = new Experiment(seedSelector.selectSeed(options.seeds()), request, new FaultSet(faults));

@@ -34,7 +34,7 @@ final class FaultSetsCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        CampaignDirectory directory = CampaignDirectory.open(path);
+        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         if (writesList) {
             getOut().println(directory.writeSetList());
             return ExitCode.OK;

@@ -23,7 +23,7 @@ final class FormulaCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        CampaignDirectory directory = CampaignDirectory.open(path);
+        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         SearchOptions options = directory.readManifest().options();
         long seed = seedSelector.selectSeed(options.seeds());
         int requestIndex = requestSelector.selectIndex(options.requests());

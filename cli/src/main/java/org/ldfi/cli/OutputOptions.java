@@ -92,6 +92,7 @@ final class OutputOptions {
             return false;
         }
         CampaignDirectory directory = CampaignDirectory.open(candidate);
-        return !directory.hasResult() && directory.readManifest().identity().equals(manifest.identity());
+        return (!directory.hasResult() || directory.findUnfinishedRun().isPresent())
+                && directory.readManifest().identity().equals(manifest.identity());
     }
 }

@@ -45,20 +45,24 @@ final class ResultExporter {
     private final SearchOptions options;
     private final String targetSpec;
     private final Path path;
+    private final boolean isIncomplete;
     private final RemainingWork remainingWork;
+    private final UnconfirmedFailures unconfirmedFailures;
 
     private boolean hasRealTimeRun;
     private long auditedSetCount;
     private long runSetCount;
     private long predictedSetCount;
 
-    private ResultExporter(CampaignStatus status, CampaignDirectoryWriter writer) {
+    private ResultExporter(CampaignStatus status, FailingSetDiagram failingSets, CampaignDirectoryWriter writer) {
         this.status = status;
         this.summary = status.getSummary();
+        this.isIncomplete = getVerdict(summary) == Verdict.INCOMPLETE;
         this.remainingWork = new RemainingWork(summary);
         this.options = writer.getManifest().options();
         this.targetSpec = writer.getManifest().targetSpec();
         this.path = writer.getDirectory().getPath();
+        this.unconfirmedFailures = new UnconfirmedFailures(status, options, failingSets);
     }
 
     static void exportResult(CampaignClient client, CampaignStatus status, CampaignDirectoryWriter writer) {
@@ -66,12 +70,12 @@ final class ResultExporter {
         if (status.getIsReconstructed() && holdsEnd(writer.getDirectory(), status)) {
             return;
         }
-        ResultExporter exporter = new ResultExporter(status, writer);
         long campaignId = status.getSummary().getCampaignId();
         List<ByteString> deltas = new ArrayList<>();
         client.exportLineageDeltas(campaignId, deltas::add);
         Stream<CountedExperiment> experiments = createStream(sink -> client.exportExperiments(campaignId, sink));
         FailingSetDiagram failingSets = client.exportFailingSets(campaignId);
+        ResultExporter exporter = new ResultExporter(status, failingSets, writer);
         failingSets.countSets(exporter::countFailingSets);
         writer.writeResult(experiments.map(exporter::countExperiment), failingSets, deltas, () -> {
             CampaignResult result = exporter.createResult(client.exportProgress(campaignId));
@@ -92,7 +96,7 @@ final class ResultExporter {
 
     /** Writes a result that holds only what {@code status} does, with no experiments, failing sets or lineage. */
     static void exportStatus(CampaignStatus status, CampaignDirectoryWriter writer) {
-        ResultExporter exporter = new ResultExporter(status, writer);
+        ResultExporter exporter = new ResultExporter(status, FailingSetDiagram.NO_SETS, writer);
         writer.writeResult(
                 Stream.empty(), FailingSetDiagram.NO_SETS, List.of(), () -> exporter.createResult(List.of()));
     }
@@ -107,6 +111,9 @@ final class ResultExporter {
         Judgement judgement = counted.judgement();
 
         remainingWork.countExperiment(experiment);
+        if (isIncomplete) {
+            unconfirmedFailures.addExperiment(counted);
+        }
         hasRealTimeRun |= judgement.isRealTime();
         auditedSetCount += counted.purpose() == Purpose.AUDIT ? 1 : 0;
         return new ExperimentRecord(
@@ -137,7 +144,7 @@ final class ResultExporter {
         if (!summary.getStopMessage().isEmpty() && !notices.contains(summary.getStopMessage())) {
             notices.add(summary.getStopMessage());
         }
-        if (verdict == Verdict.INCOMPLETE && scope.search().equals("whole-run")) {
+        if (isIncomplete && scope.search().equals("whole-run")) {
             notices.addAll(remainingWork.listNotices(options.maxFaults()));
         }
         CoverageMessage coverage = status.getCoverage();
@@ -168,6 +175,7 @@ final class ResultExporter {
                 CampaignClient.decodeFindings(status).stream()
                         .map(this::convertFinding)
                         .toList(),
+                isIncomplete ? unconfirmedFailures.listFailures() : List.of(),
                 progress.stream().map(ResultExporter::convertSample).toList());
     }
 

@@ -21,6 +21,8 @@ import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.StopReason;
+import org.ldfi.report.store.UnfinishedRun;
+import org.ldfi.report.store.UnfinishedRun.ResultLocation;
 import org.ldfi.report.text.Formats;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
@@ -104,7 +106,8 @@ final class RunCommand extends Subcommand {
                 TargetProvider.Factory targets = new LocalTargets(
                         factory, spec.runsCommands() ? reportOptions.attachFactory(factory) : factory::openTarget);
                 InterruptNotice notice = new InterruptNotice(
-                        describeResumption(writer)
+                        describeResumption(writer) + "\nTo see them, run "
+                                + Formats.formatShortCommand("report", directory.getPath())
                                 + (spec instanceof TargetSpec.HttpServices
                                         ? "\nServices resume only if their file has a build_id; otherwise the search starts again."
                                         : ""),
@@ -112,6 +115,7 @@ final class RunCommand extends Subcommand {
                 try (notice) {
                     return provisional.repeatSearch(stateDirectory, () -> {
                         pin.ifPresent(build -> build.writePin(stateDirectory));
+                        writer.recordRun(new UnfinishedRun(ResultLocation.EMBEDDED_LOG));
                         try (EmbeddedCluster cluster =
                                 EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> targets)) {
                             exportFromEmbedded(
@@ -210,6 +214,9 @@ final class RunCommand extends Subcommand {
         CampaignClient client = cluster.getClient();
         cluster.checkResumable(definition, "--output");
         long campaignId = submitCampaign(client, definition, writer);
+        if (!hasCompleteResult(writer.getDirectory())) {
+            writer.recordRun(new UnfinishedRun(ResultLocation.CLUSTER_LOG));
+        }
         Consumer<CampaignStatus> recorder = outageResult::recordStatus;
         InterruptNotice notice = new InterruptNotice(
                 describeResumption(writer) + "\n" + cluster.describeDetachedCampaign(campaignId), getErr());

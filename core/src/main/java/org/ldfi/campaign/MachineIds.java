@@ -4,6 +4,9 @@ package org.ldfi.campaign;
 public final class MachineIds {
     private static final String SEPARATOR = "/";
 
+    /** The machine id of the worker of an embedded campaign. No host name has parentheses. */
+    public static final String EMBEDDED = "(embedded)";
+
     private MachineIds() {}
 
     /** Returns the id. {@code hostName} and {@code bootId} are empty if they are unknown. */

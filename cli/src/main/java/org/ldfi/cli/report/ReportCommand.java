@@ -3,6 +3,7 @@ package org.ldfi.cli.report;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.cli.ResultSummary;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.cli.TargetOptions;
@@ -37,7 +38,7 @@ public final class ReportCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        CampaignDirectory directory = CampaignDirectory.open(path);
+        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         return directory.runLocked(() -> rewriteReports(directory));
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.cli.ResultSummary;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.model.InputException;
@@ -45,7 +46,7 @@ public final class ShowCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        CampaignDirectory directory = CampaignDirectory.open(path);
+        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         CampaignResult result = directory.readResult();
         if (id == null) {
             for (Problem problem : readProblems(directory)) {

@@ -46,6 +46,7 @@ enum ArchiveMove {
         names.addAll(DATA_FILES);
         if (this == CAMPAIGN) {
             names.add(CampaignDirectory.STATE_DIRECTORY);
+            names.add(UnfinishedRun.FILE_NAME);
         }
         for (String name : names) {
             if (Files.exists(directory.resolve(name))) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,9 +37,11 @@ public final class CampaignDirectory {
     public static final String COMPARISON_FILE = "comparison.json";
     public static final String ACCEPTANCES_FILE = "acceptances.json";
 
+    static final List<String> REPORT_FILES = List.of(JUNIT_FILE, MARKDOWN_FILE, HTML_FILE, PROBLEMS_FILE);
+
     /** The files that state an answer. They are removed first and in this order, so that none outlives its sources. */
-    static final List<String> ANSWER_FILES =
-            List.of(JUNIT_FILE, MARKDOWN_FILE, HTML_FILE, PROBLEMS_FILE, RESULT_FILE, SET_LIST_FILE);
+    static final List<String> ANSWER_FILES = Stream.concat(REPORT_FILES.stream(), Stream.of(RESULT_FILE, SET_LIST_FILE))
+            .toList();
 
     private final Path path;
     /** The file is written once, and can hold megabytes. */
@@ -71,6 +74,13 @@ public final class CampaignDirectory {
 
     public boolean hasResult() {
         return Files.exists(path.resolve(RESULT_FILE));
+    }
+
+    /** Returns the run that has begun and has not written its result, if there is one. */
+    public Optional<UnfinishedRun> findUnfinishedRun() {
+        return Optional.of(path.resolve(UnfinishedRun.FILE_NAME))
+                .filter(Files::exists)
+                .map(file -> VersionedJson.readDocument(file, UnfinishedRun.class));
     }
 
     public CampaignManifest readManifest() {

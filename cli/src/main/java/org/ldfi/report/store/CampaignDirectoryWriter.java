@@ -20,6 +20,7 @@ import org.ldfi.files.DirectoryLock;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.diagram.FailingSetDiagram;
+import tools.jackson.databind.JsonNode;
 
 /** Exclusive write access to a campaign's output directory, until it is closed or the process ends. */
 public final class CampaignDirectoryWriter implements AutoCloseable {
@@ -89,6 +90,25 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     }
 
     /**
+     * Stores {@code run}, and removes the reports that it outdates. It also stores the attached documents, for a
+     * result that another command takes from the log.
+     */
+    public void recordRun(UnfinishedRun run) {
+        VersionedJson.writeDocument(path.resolve(UnfinishedRun.FILE_NAME), run);
+        deleteFiles(CampaignDirectory.REPORT_FILES);
+        attachedDocuments.forEach((name, document) -> VersionedJson.writeDocument(path.resolve(name), document));
+    }
+
+    /** Attaches the documents that {@link #recordRun} has stored. */
+    public void attachStoredDocuments() {
+        for (String name : List.of(CampaignDirectory.ACCEPTANCES_FILE, CampaignDirectory.COMPARISON_FILE)) {
+            if (Files.exists(path.resolve(name))) {
+                attachDocument(name, VersionedJson.readDocument(path.resolve(name), JsonNode.class));
+            }
+        }
+    }
+
+    /**
      * Moves the campaign's state, result and reports to a new {@code earlier-N}, and returns that. The directory then holds
      * a campaign that has not begun, with a new submission key. Files that ldfi did not write stay.
      */
@@ -135,6 +155,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
             for (Path file : files) {
                 SyncedFiles.moveFile(file, path.resolve(file.getFileName()));
             }
+            deleteFiles(List.of(UnfinishedRun.FILE_NAME));
         } catch (IOException e) {
             throw AtomicFiles.createWriteError(path, e);
         }
@@ -170,10 +191,18 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         if (directory.hasResult() && !isContinuation(directory.readResult(), newResult)) {
             ArchiveMove.RESULT.moveFiles(path, null);
         }
-        for (String name : CampaignDirectory.ANSWER_FILES) {
-            Files.deleteIfExists(path.resolve(name));
+        deleteFiles(CampaignDirectory.ANSWER_FILES);
+    }
+
+    private void deleteFiles(List<String> names) {
+        try {
+            for (String name : names) {
+                Files.deleteIfExists(path.resolve(name));
+            }
+            SyncedFiles.syncFile(path);
+        } catch (IOException e) {
+            throw AtomicFiles.createWriteError(path, e);
         }
-        SyncedFiles.syncFile(path);
     }
 
     /**
@@ -190,6 +219,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     /** Replaces {@code result.json} atomically, and keeps the other files. */
     public void replaceResult(CampaignResult result) {
         VersionedJson.writeDocument(path.resolve(CampaignDirectory.RESULT_FILE), result);
+        deleteFiles(List.of(UnfinishedRun.FILE_NAME));
     }
 
     @Override

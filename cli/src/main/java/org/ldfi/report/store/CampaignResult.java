@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.CoverageGap;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
 import org.ldfi.model.ScopeLimit;
 
 /**
@@ -14,6 +16,7 @@ import org.ldfi.model.ScopeLimit;
  * @param experimentCount distinct (seed, request, fault set) triples that ran, whatever they ran for
  * @param roundCount the longest chain of experiments of which each needed the result of the one before
  * @param findings confirmed findings, smallest fault set first
+ * @param unconfirmedFailures the stored failures of an incomplete campaign that no finding accounts for
  * @param promises the target's promises on which the conclusions rest
  * @param notices what the user should know about this campaign, such as a withdrawn promise
  * @param gaps the open coverage gaps
@@ -37,6 +40,7 @@ public record CampaignResult(
         @OptionalKey List<WaivedGap> waivedGaps,
         @OptionalKey List<ScopeLimit> limits,
         List<FindingRecord> findings,
+        @OptionalKey List<UnconfirmedFailure> unconfirmedFailures,
         List<ProgressSample> progress) {
     public CampaignResult {
         if (completeUpTo != null && (completeUpTo < 0 || completeUpTo > maxFaults)) {
@@ -45,6 +49,10 @@ public record CampaignResult(
         gaps = LegacyGaps.addGaps(gaps, notices);
         notices = LegacyGaps.removeGaps(notices);
     }
+
+    /** The smallest of {@code experimentCount} experiments that have failed for one cause. */
+    public record UnconfirmedFailure(
+            FaultSet faults, long seed, Request request, String reason, long experimentCount) {}
 
     /** A coverage gap that does not prevent a verdict, because the user accepts it for {@code reason}. */
     public record WaivedGap(CoverageGap gap, String reason) {}

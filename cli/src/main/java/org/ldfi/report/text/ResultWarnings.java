@@ -20,6 +20,12 @@ public final class ResultWarnings {
         if (result.stopReason() != StopReason.COMPLETE) {
             warnings.add(describeStop(result.stopReason()) + " " + describeCoverage(result));
         }
+        addList(
+                warnings,
+                "Unconfirmed failure: ",
+                result.unconfirmedFailures().stream()
+                        .map(ResultWarnings::describeFailure)
+                        .toList());
         result.gaps().stream().map(GapText::describeGap).forEach(warnings::add);
         warnings.addAll(result.notices());
         addList(
@@ -27,6 +33,14 @@ public final class ResultWarnings {
                 "Not tested, because it is not reached: ",
                 Objects.requireNonNullElse(result.scope().unreachedSteps(), List.of()));
         return warnings;
+    }
+
+    private static String describeFailure(CampaignResult.UnconfirmedFailure failure) {
+        return "[" + failure.faults() + "] with seed " + failure.seed() + " and request "
+                + failure.request().attributes() + " failed (" + ResultText.describeReason(failure.reason()) + ")"
+                + (failure.experimentCount() > 1
+                        ? ", as did " + formatCount(failure.experimentCount() - 1, "other experiment")
+                        : "");
     }
 
     /** Adds a warning for each of the first {@code items}, and one that counts the others. */
@@ -42,7 +56,7 @@ public final class ResultWarnings {
             case MAX_EXPERIMENTS ->
                 "The budget of experiments ran out; repeat the command with a larger --max-experiments.";
             case MAX_DURATION -> "The time budget ran out; repeat the command with a larger --max-duration.";
-            case CANCELLED -> "The campaign was cancelled.";
+            case CANCELLED -> "The campaign was cancelled or interrupted; repeat the command to resume it.";
             case NONDETERMINISTIC -> "Two runs of one experiment disagreed, so no conclusion of the search holds.";
             case FLAKY -> "The outcome of some fault sets kept varying, so they are neither findings nor passes.";
             case UNTESTED -> "The services did work that could not be tested; each coverage gap says what to change.";

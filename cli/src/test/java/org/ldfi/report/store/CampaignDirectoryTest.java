@@ -80,6 +80,7 @@ class CampaignDirectoryTest {
                     new CoverageGap("late-call", "audit.put", "a call came late", ""), "audit only")),
             List.of(new ScopeLimit("bypass", "", "calls that bypass the proxies")),
             List.of(FINDING),
+            List.of(new CampaignResult.UnconfirmedFailure(FAULTS, 1, REQUEST, "error", 2)),
             List.of(new CampaignResult.ProgressSample(1, 0, 2, 3, 4)));
     private static final List<ExperimentRecord> EXPERIMENTS = List.of(
             new ExperimentRecord(1, Request.EMPTY, FaultSet.EMPTY, Outcome.PASS, "", Purpose.CANDIDATE, 1, "00", 0),

@@ -3,14 +3,18 @@ package org.ldfi.cluster.embedded;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.ClientService;
 import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.MachineIds;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.scheduler.Coordinator;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
@@ -24,6 +28,7 @@ import org.ldfi.model.InputException;
  */
 public final class EmbeddedCluster implements AutoCloseable {
     private static final String WORKER_ID = "embedded";
+    private static final String LOG_FILE = "log";
 
     /** In the order in which they are closed. */
     private final Deque<Closeable> resources;
@@ -41,21 +46,39 @@ public final class EmbeddedCluster implements AutoCloseable {
      * @throws InputException if another process uses {@code directory}, or its log is corrupt
      */
     public static EmbeddedCluster open(Path directory, int workerCount, TargetProvider targetProvider) {
-        WorkerOptions workerOptions = new WorkerOptions(WORKER_ID, "", workerCount, Map.of());
+        WorkerOptions workerOptions = new WorkerOptions(WORKER_ID, MachineIds.EMBEDDED, workerCount, Map.of());
+        return open(directory, coordinator -> new LocalWorker(workerOptions, coordinator, targetProvider));
+    }
+
+    /** Copies the log of {@code directory} to {@code copyDirectory}, and opens that without a worker. */
+    public static EmbeddedCluster openCopy(Path directory, Path copyDirectory) throws IOException {
+        Files.createDirectories(copyDirectory);
+        Path logFile = directory.resolve(LOG_FILE);
+        for (Path file : List.of(logFile, SyncMark.getPath(logFile))) {
+            if (Files.exists(file)) {
+                Files.copy(file, copyDirectory.resolve(file.getFileName()));
+            }
+        }
+        return open(copyDirectory, null);
+    }
+
+    public static boolean hasLog(Path directory) {
+        return Files.exists(directory.resolve(LOG_FILE));
+    }
+
+    private static EmbeddedCluster open(Path directory, @Nullable Function<Coordinator, LocalWorker> workerFactory) {
         Deque<Closeable> resources = new ArrayDeque<>();
         try {
             resources.push(DirectoryLock.acquire(directory));
             FileArchiveStore archiveStore = new FileArchiveStore(directory.resolve("archive"));
             resources.push(archiveStore::deleteBlobs);
-            LocalLog log = new LocalLog(directory.resolve("log"));
+            LocalLog log = new LocalLog(directory.resolve(LOG_FILE));
             ThreadEventLoop loop = new ThreadEventLoop("coordinator");
             Coordinator coordinator = new Coordinator(log, loop, loop, archiveStore, CoordinatorOptions.DEFAULT);
             resources.push(loop::close);
             resources.push(coordinator::stopLeading);
             resources.push(log);
             log.start(coordinator);
-            LocalWorker worker = new LocalWorker(workerOptions, coordinator, targetProvider);
-            resources.push(worker::close);
             // The client's next call fails, rather than waiting for a campaign that can no longer finish.
             Consumer<@Nullable Throwable> stopLog = failure -> {
                 if (failure != null) {
@@ -63,7 +86,11 @@ public final class EmbeddedCluster implements AutoCloseable {
                 }
             };
             Futures.observeOutcome(loop.getFailure(), (failure, ignored) -> stopLog.accept(failure));
-            Futures.observeOutcome(worker.getTermination(), (ignored, failure) -> stopLog.accept(failure));
+            if (workerFactory != null) {
+                LocalWorker worker = workerFactory.apply(coordinator);
+                resources.push(worker::close);
+                Futures.observeOutcome(worker.getTermination(), (ignored, failure) -> stopLog.accept(failure));
+            }
             return new EmbeddedCluster(resources, coordinator);
         } catch (IOException exception) {
             closeResources(resources);

@@ -496,6 +496,8 @@ public final class Campaign {
         Search search = getSearch();
         summary.setStopReason(reason);
         fillStatus(record.getStatusBuilder(), search, step.timeMs());
+        witnesses.fillStatus(record.getStatusBuilder(), search.getFindings());
+        record.getStatusBuilder().addAllUnansweredFailures(discoveries.listUnansweredFailures(search));
         ProgressSampler.addSample(record, search, summary.getElapsedMs());
         if (hasCurrentSearch()) {
             data.archiveSections(search, record.getProgressList());
@@ -525,7 +527,7 @@ public final class Campaign {
     }
 
     private void fillStatus(CampaignStatus.Builder status, Search search, long timeMs) {
-        SearchViews.fillStatus(status, search);
+        SearchViews.fillStatus(status.clearUnansweredFailures(), search);
         TaskReports.fillTotals(record, status.getSummaryBuilder().setElapsedMs(getElapsedMs(timeMs)));
         status.addAllNotices(targetChecks.listNotices())
                 .addAllNotices(discoveries.listNotices())

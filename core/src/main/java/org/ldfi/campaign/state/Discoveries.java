@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.DiscoveryKey;
 import org.ldfi.campaign.proto.CoverageMessage;
 import org.ldfi.campaign.proto.Discovery;
@@ -12,12 +13,20 @@ import org.ldfi.campaign.proto.DiscoveryRecord;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.model.CampaignContext;
+import org.ldfi.model.ScopeLimit;
+import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.proto.ExperimentMessage;
 
 /** The logged {@linkplain CampaignContext discoveries} of one campaign, and the rules for the results that they invalidate. */
 public final class Discoveries {
     /** The task id of a report that has only discoveries. */
     public static final long TASK_ID = -2;
+
+    private static final ScopeLimit TURN_LIMIT = new ScopeLimit(
+            "machine-turns",
+            "",
+            "changes to shared state by other campaigns, or by the services of a worker that was paused during its turn");
 
     private final List<Discovery> discoveries = new ArrayList<>();
     private final Set<DiscoveryKey> keys = new HashSet<>();
@@ -114,7 +123,18 @@ public final class Discoveries {
     }
 
     CoverageMessage.Builder getCoverage() {
-        return coverage.toMessage();
+        CoverageMessage.Builder message = coverage.toMessage();
+        return needsOneMachine ? message.addLimits(CoverageCodec.encodeLimit(TURN_LIMIT)) : message;
+    }
+
+    /** Returns the logged failures whose experiments have no result in {@code search}. */
+    List<ExperimentMessage> listUnansweredFailures(Search search) {
+        return discoveries.stream()
+                .filter(discovery -> discovery.hasFailedExperiment()
+                        && search.findJudgement(SolverCodec.decodeExperiment(discovery.getFailedExperiment())) == null)
+                .map(Discovery::getFailedExperiment)
+                .distinct()
+                .toList();
     }
 
     boolean isRestartPending() {

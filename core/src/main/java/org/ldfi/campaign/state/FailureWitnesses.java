@@ -2,16 +2,22 @@ package org.ldfi.campaign.state;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.MachineIds;
+import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.FailureWitnessRecord;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.ScopeLimit;
+import org.ldfi.solver.Finding;
 
 /**
  * The worker on which each experiment first failed: its <em>witness</em>. A control run does not show a breakage that
@@ -21,6 +27,8 @@ import org.ldfi.model.Experiment;
 public final class FailureWitnesses {
     private final TargetChecks targetChecks;
     private final Long2ObjectMap<WorkerIdentity> witnessesByKey = new Long2ObjectLinkedOpenHashMap<>();
+    /** The experiments whose latest repeated failure was on their witness. */
+    private final LongSet selfConfirmedKeys = new LongOpenHashSet();
     /** Each report has its own copy of an identity, and a campaign may have millions of failures. */
     private final Map<WorkerIdentity, WorkerIdentity> internedWorkers = new HashMap<>();
 
@@ -37,6 +45,7 @@ public final class FailureWitnesses {
         this.targetChecks = targetChecks;
         for (FailureWitnessRecord record : records) {
             record.getExperimentKeysList().forEach(key -> witnessesByKey.put((long) key, record.getWorker()));
+            selfConfirmedKeys.addAll(record.getSelfConfirmedKeysList());
         }
     }
 
@@ -66,9 +75,45 @@ public final class FailureWitnesses {
 
     /** Records a failure of {@code experiment} on {@code worker}, and returns false if another worker must repeat it. */
     boolean acceptFailure(Experiment experiment, WorkerIdentity worker, Membership membership) {
-        WorkerIdentity witness =
-                witnessesByKey.putIfAbsent(computeKey(experiment), internedWorkers.computeIfAbsent(worker, key -> key));
-        return witness == null || mayConfirm(worker, witness, membership);
+        long key = computeKey(experiment);
+        WorkerIdentity witness = witnessesByKey.putIfAbsent(key, internedWorkers.computeIfAbsent(worker, same -> same));
+        if (witness == null) {
+            return true;
+        }
+        boolean isConfirmed = mayConfirm(worker, witness, membership);
+        if (isConfirmed) {
+            recordConfirmation(key, worker, witness);
+        }
+        return isConfirmed;
+    }
+
+    /** Records that {@code worker} has repeated the failure on {@code witness} of the experiment with {@code key}. */
+    void recordConfirmation(long key, WorkerIdentity worker, WorkerIdentity witness) {
+        if (findSeparation(worker, witness) == Separation.SAME_WORKER
+                && !worker.getMachine().equals(MachineIds.EMBEDDED)) {
+            witnessesByKey.putIfAbsent(key, witness);
+            selfConfirmedKeys.add(key);
+        } else {
+            selfConfirmedKeys.remove(key);
+        }
+    }
+
+    /** Adds a scope limit for each worker that alone has seen some of the {@code findings}. */
+    void fillStatus(CampaignStatus.Builder status, List<Finding> findings) {
+        Map<String, String> findingIdsByWorkerId = new LinkedHashMap<>();
+        for (Finding finding : findings) {
+            long key = computeKey(finding.experiment());
+            if (selfConfirmedKeys.contains(key)) {
+                findingIdsByWorkerId.merge(
+                        witnessesByKey.get(key).getWorkerId(), finding.id(), (ids, id) -> ids + ", " + id);
+            }
+        }
+        findingIdsByWorkerId.forEach((workerId, findingIds) -> status.getCoverageBuilder()
+                .addLimits(CoverageCodec.encodeLimit(new ScopeLimit(
+                        "single-worker",
+                        workerId,
+                        "a broken copy of the target on worker " + workerId + ": no other worker could confirm "
+                                + findingIds))));
     }
 
     /** Returns the number of members that may confirm a failure on {@code witness}, up to the number that a task needs. */
@@ -88,10 +133,13 @@ public final class FailureWitnesses {
     List<FailureWitnessRecord> toRecords() {
         Map<WorkerIdentity, FailureWitnessRecord.Builder> records = new LinkedHashMap<>();
         for (Long2ObjectMap.Entry<WorkerIdentity> entry : witnessesByKey.long2ObjectEntrySet()) {
-            records.computeIfAbsent(
+            FailureWitnessRecord.Builder record = records.computeIfAbsent(
                             entry.getValue(),
                             worker -> FailureWitnessRecord.newBuilder().setWorker(worker))
                     .addExperimentKeys(entry.getLongKey());
+            if (selfConfirmedKeys.contains(entry.getLongKey())) {
+                record.addSelfConfirmedKeys(entry.getLongKey());
+            }
         }
         return records.values().stream()
                 .map(FailureWitnessRecord.Builder::build)

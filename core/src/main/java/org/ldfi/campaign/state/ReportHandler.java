@@ -180,6 +180,9 @@ final class ReportHandler {
         int memberCount =
                 witness == null ? membership.getMemberCount() : witnesses.countConfirmingMembers(witness, membership);
         if (failedAttempts.addAndCheckExhausted(run.id(), report.getFailure(), memberCount)) {
+            if (witness != null) {
+                witnesses.recordConfirmation(FailureWitnesses.computeKey(run.experiment()), worker, witness);
+            }
             applyResult(TaskReports.toMissingEvidence(report), step);
         }
     }

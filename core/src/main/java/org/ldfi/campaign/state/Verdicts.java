@@ -64,7 +64,10 @@ final class Verdicts {
                 && record.getStatusBuilder().getCoverage().getOpenGapsList().containsAll(coverage.getOpenGapsList())) {
             return false;
         }
-        record.getStatusBuilder().setCoverage(coverage);
+        CoverageMessage.Builder stated = record.getStatusBuilder().getCoverageBuilder();
+        stated.addAllOpenGaps(coverage.getOpenGapsList().stream()
+                .filter(gap -> !stated.getOpenGapsList().contains(gap))
+                .toList());
         CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
         StopReason reason = addGaps(record.getStatusBuilder(), gapNotices, summary.getStopReason());
         if (reason != summary.getStopReason()) {

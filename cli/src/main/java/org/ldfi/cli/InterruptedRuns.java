@@ -1,0 +1,74 @@
+package org.ldfi.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.cluster.embedded.EmbeddedCluster;
+import org.ldfi.files.SyncedFiles;
+import org.ldfi.model.InputException;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignDirectoryWriter;
+import org.ldfi.report.store.UnfinishedRun;
+import org.ldfi.report.store.UnfinishedRun.ResultLocation;
+
+/** Brings the result of an output directory up to date with its log, after a {@code run} that ended before it wrote one. */
+public final class InterruptedRuns {
+    private static final String COPY_DIRECTORY = "log-copy.tmp";
+
+    private InterruptedRuns() {}
+
+    /**
+     * Opens the output directory {@code path} for a command that reads its result.
+     *
+     * @throws InputException if its run is still in progress, or was interrupted on a cluster
+     */
+    public static CampaignDirectory openDirectory(Path path, PrintWriter err) {
+        CampaignDirectory directory = CampaignDirectory.open(path);
+        ResultLocation location = directory
+                .findUnfinishedRun()
+                .map(UnfinishedRun::resultLocation)
+                .orElse(directory.hasResult() ? ResultLocation.RESULT_FILE : ResultLocation.EMBEDDED_LOG);
+        Path stateDirectory = path.resolve(CampaignDirectory.STATE_DIRECTORY);
+        if (location == ResultLocation.CLUSTER_LOG) {
+            throw new InputException(path + ": its last run has not finished, and the results are on the cluster;"
+                    + " fetch them with 'ldfi export', or repeat the 'ldfi run' command");
+        }
+        if (location == ResultLocation.RESULT_FILE || !EmbeddedCluster.hasLog(stateDirectory)) {
+            return directory;
+        }
+        try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(path, directory.readManifest())) {
+            writer.attachStoredDocuments();
+            exportLog(stateDirectory, writer, err);
+            return writer.getDirectory();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Ends the campaign in a copy of the log, so that a resume finds the original unchanged. */
+    private static void exportLog(Path stateDirectory, CampaignDirectoryWriter writer, PrintWriter err)
+            throws IOException {
+        Path copyDirectory = stateDirectory.resolveSibling(COPY_DIRECTORY);
+        SyncedFiles.deleteTree(copyDirectory);
+        try (EmbeddedCluster cluster = EmbeddedCluster.openCopy(stateDirectory, copyDirectory)) {
+            CampaignClient client = new CampaignClient(cluster.getClient());
+            for (CampaignSummary campaign : client.listCampaigns()) {
+                if (campaign.getSubmissionKey().equals(writer.getManifest().submissionKey())) {
+                    err.println("The last run in " + writer.getDirectory().getPath()
+                            + " was interrupted; these are the results that it saved.");
+                    client.cancelCampaign(campaign.getCampaignId());
+                    ResultExporter.exportResult(
+                            client,
+                            client.awaitEnd(campaign.getCampaignId(), ProgressDisplay.UPDATE_INTERVAL, status -> {}),
+                            writer);
+                    writer.recordRun(new UnfinishedRun(ResultLocation.RESULT_FILE));
+                }
+            }
+        } finally {
+            SyncedFiles.deleteTree(copyDirectory);
+        }
+    }
+}
