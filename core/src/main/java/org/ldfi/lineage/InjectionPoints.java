@@ -176,9 +176,13 @@ public final class InjectionPoints {
 
     /** Returns whether a fault of {@code kind} in {@code instance} fails the client's own request, which no service can prevent. */
     private static boolean cutsClient(List<String> entryInstances, String instance, FaultKind kind) {
-        return kind.isMidRunCrash()
-                && !entryInstances.isEmpty()
-                && entryInstances.get(entryInstances.size() - 1).equals(instance);
+        if (entryInstances.isEmpty()) {
+            return false;
+        }
+        String lastInstance = entryInstances.get(entryInstances.size() - 1);
+        return kind == FaultKind.OUTAGE
+                ? SpanNames.getServiceName(lastInstance).equals(SpanNames.getServiceName(instance))
+                : (kind == FaultKind.CRASH || kind.isMidRunCrash()) && lastInstance.equals(instance);
     }
 
     /**
