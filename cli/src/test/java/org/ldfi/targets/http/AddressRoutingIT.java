@@ -45,7 +45,6 @@ class AddressRoutingIT extends HttpTargetTestBase {
     }
 
     @Test
-    @ExpectedFailure
     void aWorkerPassesTheToleratedCrashThatAWorkerWithOtherPortsNamed() throws Exception {
         TargetFactory factory = createFactory(SORT_BY_PORT, 2);
         factory.joinCampaign(new FakeCampaignLog());

@@ -87,6 +87,14 @@ class CoverageIT {
     }
 
     @Test
+    void periodicCallOfASystemThatIsWronglyDeclaredStatelessIsNoPass() throws IOException {
+        assertThat(runCampaign("long-batch", REQUEST + "settle_ms: 5\nstateless: true", "error")
+                        .assertExitCode(ExitCode.INCOMPLETE)
+                        .out())
+                .contains("error:store.get.flush@1");
+    }
+
+    @Test
     void callThatOnlyARepeatWithAFaultShowsGetsItsOwnFault() throws IOException {
         runCampaign("long-batch", REQUEST + "settle_ms: 5", "error").assertExitCode(ExitCode.FINDINGS);
 
@@ -153,7 +161,6 @@ class CoverageIT {
 
     /** On a busy machine, the exit can fall into a run. */
     @Test
-    @ExpectedFailure(isIntermittent = true)
     void exitInOnlyOneWindowOfAStatelessSystemIsNoPass() throws IOException {
         runCampaign("rare-exit", REQUEST + "stateless: true\nrepeats: 1", "error")
                 .assertExitCode(ExitCode.INCOMPLETE);

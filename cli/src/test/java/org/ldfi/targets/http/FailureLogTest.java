@@ -16,11 +16,11 @@ class FailureLogTest {
     @Test
     void anExplanationThatANewWorkerRepeatsErasesNoLaterFailure() {
         ExperimentKey key = new ExperimentKey(1, Map.of(), List.of("crash:store.0"));
-        FailedRun prematureRun = new FailedRun(UUID.randomUUID(), key, "no charge", false, null);
-        FailedRun laterRun = new FailedRun(UUID.randomUUID(), key, "two charges", false, null);
+        FailedRun prematureRun = new FailedRun(UUID.randomUUID(), key, "no charge", false, null, List.of());
+        FailedRun laterRun = new FailedRun(UUID.randomUUID(), key, "two charges", false, null, List.of());
         DiscoveryChannel oldChannel = createChannel();
-        FailureLog oldFailures = new FailureLog(oldChannel);
-        for (FailureLog failures : List.of(oldFailures, new FailureLog(createChannel()))) {
+        FailureLog oldFailures = createFailureLog(oldChannel);
+        for (FailureLog failures : List.of(oldFailures, createFailureLog(createChannel()))) {
             failures.addFailedRun(prematureRun);
             failures.explainByLateWork(key.toExperiment());
             failures.addFailedRun(laterRun);
@@ -31,6 +31,10 @@ class FailureLogTest {
                 .forEach(oldFailures::addExplanation);
 
         assertThat(oldFailures.countUnexplainedFailures(key.toExperiment())).isEqualTo(1);
+    }
+
+    private static FailureLog createFailureLog(DiscoveryChannel channel) {
+        return new FailureLog(channel, new CoverageGaps(channel, List.of()));
     }
 
     private DiscoveryChannel createChannel() {

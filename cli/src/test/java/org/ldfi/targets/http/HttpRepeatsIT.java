@@ -21,7 +21,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -30,6 +29,7 @@ import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.FakeServices.Call;
 
 /** Which runs count, which are repeated, and when an answer is withheld or invalidated. */
@@ -292,10 +292,43 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         assertThat(runWithUntracedCallDuringCheck("A_UPSTREAM_URL").reason()).endsWith("a.post.audit");
     }
 
+    /** A timer sends the call. A check that begins earlier lasts until the call has ended. */
     @Test
-    @ExpectedFailure
     void anUntracedCallDuringACheckThroughAProxyIsMissingEvidence() throws Exception {
-        assertThat(runWithUntracedCallDuringCheck("A_URL").reason()).endsWith("a.post.audit");
+        Path pendingFile = directory.resolve("pending");
+        services.addService("entry", "", call -> {
+            if (services.forwardCall(call, "a/x") != 200) {
+                Files.createFile(pendingFile);
+                CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS, services.executor)
+                        .execute(new FutureTask<>(() -> {
+                            services.forwardCall(Call.UNTRACED, "a/audit");
+                            return Files.deleteIfExists(pendingFile);
+                        }));
+            }
+            return 200;
+        });
+        services.addService("a", "", call -> 200);
+
+        assertThat(runWithCheck("curl -s $A_URL/state; while test -e pending; do sleep 0.05; done")
+                        .reason())
+                .endsWith("a.post.audit");
+    }
+
+    @Test
+    void aCallThatOnlyTheFirstCheckOfARunMakesIsNoLateWork() throws Exception {
+        services.addService("entry", "", call -> Math.min(200, services.forwardCall(call, "a/x")));
+        services.addService("a", "", call -> 200);
+
+        assertThat(runWithCheck("curl -s $A_URL/state; ! mkdir $LDFI_RUN_ID || curl -s $A_URL/cleanup"))
+                .returns(true, Evidence::passed)
+                .returns(null, evidence -> evidence.notes().flakiness());
+    }
+
+    private Evidence runWithCheck(String check) throws Exception {
+        return runExperiment(
+                services.createFactory(
+                        "path: /", "late_window_ms: 2000\nrepeats: 1\nexpect: {command: '" + check + "'}"),
+                "error:a.post.x@1");
     }
 
     /** The first check of a run with faults lasts until the call has ended. */
@@ -358,7 +391,7 @@ class HttpRepeatsIT extends HttpTargetTestBase {
     }
 
     @Test
-    void theGapThatAnIdleWorkerSeesReachesTheAnswersOfAnother() throws Exception {
+    void theGapThatAnIdleWorkerSeesOutlastsThatWorker() throws Exception {
         AtomicReference<FakeServices.Call> lastCall = new AtomicReference<>();
         services.addService("entry", "", call -> {
             lastCall.set(call);
@@ -372,13 +405,12 @@ class HttpRepeatsIT extends HttpTargetTestBase {
 
             services.forwardCall(lastCall.get(), "a/x");
 
-            await().atMost(FakeServices.LONG_TIMEOUT)
-                    .until(() -> log.listDiscoveries(0).toString().contains(RunNotes.GAP_PREFIX));
+            await().atMost(FakeServices.LONG_TIMEOUT).until(() -> !log.openGapsByKey.isEmpty());
         }
         TargetFactory otherFactory = services.createFactory("path: /", "late_window_ms: 1");
         otherFactory.joinCampaign(log);
-        assertThat(runExperiment(otherFactory).notes().remarks())
-                .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX + "the call a.post.x came after"));
+        runExperiment(otherFactory);
+        assertThat(log.openGapsByKey).containsOnlyKeys(List.of(List.of("call-after-window", "a.post.x")));
     }
 
     @Test
@@ -399,7 +431,7 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         Files.createFile(directory.resolve("stopped"));
 
         assertThatThrownBy(answer::get).hasMessageContaining("the services have been stopped");
-        assertThat(log.listDiscoveries(0)).noneMatch(text -> text.contains("FailedCheck"));
+        assertThat(log.listDiscoveries(0)).noneMatch(text -> text.contains(GapKind.INTERRUPTED_CHECK.getLabel()));
     }
 
     @Test

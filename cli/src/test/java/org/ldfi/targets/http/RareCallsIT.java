@@ -12,7 +12,6 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.model.Evidence;
@@ -32,7 +31,6 @@ class RareCallsIT extends HttpTargetTestBase {
     }
 
     @Test
-    @ExpectedFailure
     void theFaultOfACallDoesNotPassAtTheCallThatAnotherProcessMakesInstead() throws IOException {
         resumeCampaign(List.of("a/items?page=2"), List.of("a/items?page=1")).assertExitCode(ExitCode.INCOMPLETE);
     }

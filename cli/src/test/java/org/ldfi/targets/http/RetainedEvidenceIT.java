@@ -23,10 +23,10 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
-import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
+import org.ldfi.targets.coverage.GapKind;
 
 /** Failures and calls that only one run has shown, on the processes of {@code evidence.py}. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -34,6 +34,8 @@ class RetainedEvidenceIT extends CampaignTestBase {
     private static final String AWAIT_INTERRUPT = "{ touch waiting; sleep 60; }";
     private static final String REDIS =
             ": {start: 'exec redis-server --bind 127.0.0.1 --port $PORT --save \"\"', protocol: tcp}\n";
+
+    private FakeCampaignLog latestLog;
 
     @Test
     void onlyAResendExplainsTheFailedCheckThatAStoppedProcessHasLogged() throws Exception {
@@ -43,10 +45,12 @@ class RetainedEvidenceIT extends CampaignTestBase {
 
         assertPass(judgeFaults(log, 2000, services + check, "crash:store.0"));
 
-        assertThat(judgeFaults(truncateAtFailedCheck(log), 0, services, "crash:store.0")
-                        .reason())
-                .startsWith("flaky");
-        assertPass(judgeFaults(truncateAtFailedCheck(log), 2000, services + check, "crash:store.0"));
+        FakeCampaignLog unexplainedLog = truncateAtFailedCheck(log);
+        judgeFaults(unexplainedLog, 0, services, "crash:store.0");
+        assertThat(unexplainedLog.openGapsByKey.values()).singleElement().matches(GapKind.INTERRUPTED_CHECK::isKindOf);
+        FakeCampaignLog explainedLog = truncateAtFailedCheck(log);
+        assertPass(judgeFaults(explainedLog, 2000, services + check, "crash:store.0"));
+
         assertPass(judgeFaults(log, 0, services, "crash:store.0"));
     }
 
@@ -54,7 +58,7 @@ class RetainedEvidenceIT extends CampaignTestBase {
         FakeCampaignLog truncatedLog = new FakeCampaignLog();
         for (String text : log.listDiscoveries(0)) {
             truncatedLog.addDiscovery(text);
-            if (text.contains(Discovery.FailedCheck.class.getSimpleName())) {
+            if (text.contains(GapKind.INTERRUPTED_CHECK.getLabel())) {
                 break;
             }
         }
@@ -95,9 +99,12 @@ class RetainedEvidenceIT extends CampaignTestBase {
                 .contains("did not fire");
     }
 
-    /** A busy machine can repeat the delayed request often enough to show the defect. */
     @Test
-    @ExpectedFailure(isIntermittent = true)
+    void aFallbackAfterFailedHealthChecksPassesItsRepeats() throws Exception {
+        assertPass(judgeFallback("--fixed", "stateless: true\nrepeats: 2", "crash:store.0"));
+    }
+
+    @Test
     void aFailureInEveryFifthRequestAfterFailedHealthChecksIsNoPass() throws Exception {
         assertThat(judgeFallback("--rare", "stateless: true\nrepeats: 2", "crash:store.0")
                         .outcome())
@@ -194,12 +201,12 @@ class RetainedEvidenceIT extends CampaignTestBase {
     void aCallThatNoRestartRepeatsIsACoverageGap(String role, boolean hasGap) throws Exception {
         String services = formatFront(role) + formatService("store", "leaf", 1) + formatService("backup", "leaf", 1);
 
-        assertThat(judgeFaults(new FakeCampaignLog(), 0, services + "settle_ms: 5")
-                        .notes()
-                        .remarks())
-                .filteredOn(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX))
+        FakeCampaignLog log = new FakeCampaignLog();
+        judgeFaults(log, 0, services + "settle_ms: 5");
+
+        assertThat(log.openGapsByKey.values())
                 .hasSize(hasGap ? 1 : 0)
-                .allMatch(remark -> remark.text().contains("calls to store"));
+                .allMatch(gap -> gap.message().contains("calls to store"));
     }
 
     /** The interruption comes in the check of the run with {@code runNumber}. */
@@ -225,9 +232,8 @@ class RetainedEvidenceIT extends CampaignTestBase {
                 .filteredOn(text -> text.contains(Discovery.UnmatchedCalls.class.getSimpleName()))
                 .isNotEmpty()
                 .noneMatch(text -> text.contains("item"));
-        assertThat(judgeFaults(log, 0, services).notes().remarks())
-                .filteredOn(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX))
-                .hasSize(hasGap ? 1 : 0);
+        judgeFaults(log, 0, services);
+        assertThat(log.openGapsByKey).hasSize(hasGap ? 1 : 0);
     }
 
     /** The second check of a stateless run is in its window. One fails, and the next check, in the repeat of that window, is interrupted. */
@@ -241,13 +247,14 @@ class RetainedEvidenceIT extends CampaignTestBase {
 
         interruptExperiment(log, 1000, services, "error:store.get.item@1");
 
-        assertThat(judgeFaults(log, 1000, services, "error:store.get.item@1").reason())
-                .startsWith("flaky")
-                .contains("violated");
+        judgeFaults(log, 1000, services, "error:store.get.item@1");
+        assertThat(log.openGapsByKey.values())
+                .singleElement()
+                .matches(GapKind.INTERRUPTED_WINDOW::isKindOf)
+                .matches(gap -> gap.message().contains("violated"));
     }
 
     @Test
-    @ExpectedFailure
     void anExitInASharedWindowOutlastsAnInterruption() throws Exception {
         String services = formatFront("rare_exit") + formatService("store", "leaf", 1) + "stateless: true\n"
                 + "expect: {command: 'test -z \"$LDFI_FAULTS\" && exit 0; cd " + directory
@@ -257,8 +264,8 @@ class RetainedEvidenceIT extends CampaignTestBase {
 
         interruptExperiment(log, 1000, services, "error:store.get.item@1");
 
-        Judgement judgement = judgeFaults(log, 0, services, "error:store.get.item@1");
-        assertThat(judgement.reason() + judgement.notes().remarks()).containsAnyOf("flaky", "a run of [error:store");
+        judgeFaults(log, 0, services, "error:store.get.item@1");
+        assertThat(log.openGapsByKey.values()).singleElement().matches(GapKind.UNATTRIBUTED_EXIT::isKindOf);
     }
 
     @ParameterizedTest
@@ -308,10 +315,9 @@ class RetainedEvidenceIT extends CampaignTestBase {
         assertPass(judgeFaults(log, 0, services, "error:store.get.item@1"));
     }
 
-    private static void assertPass(Judgement judgement) {
+    private void assertPass(Judgement judgement) {
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
-        assertThat(judgement.notes().remarks())
-                .noneMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
+        assertThat(latestLog.openGapsByKey).isEmpty();
     }
 
     private String formatFront(String arguments) {
@@ -334,6 +340,7 @@ class RetainedEvidenceIT extends CampaignTestBase {
                 .replace("late_window_ms: 2000", "late_window_ms: " + windowMs);
         TargetFactory factory = createFactory(text);
         factory.joinCampaign(log);
+        latestLog = log;
         return factory;
     }
 

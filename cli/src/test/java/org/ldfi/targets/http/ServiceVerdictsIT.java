@@ -30,8 +30,8 @@ class ServiceVerdictsIT extends CampaignTestBase {
         assertThat(readResult("out").stopReason()).isEqualTo(StopReason.FLAKY);
         runCampaign("fixed", formatService("front", "rare_failure --fixed", 1) + store, "--fault-kinds=error")
                 .assertExitCode(ExitCode.OK);
-        assertThat(readResult("fixed").notices())
-                .anyMatch(notice -> notice.matches("rare failures: .* under [0-9]+% .*"));
+        assertThat(readResult("fixed").limits())
+                .anyMatch(limit -> limit.message().matches("rare failures and calls: .* under [0-9]+% .*"));
     }
 
     @Test

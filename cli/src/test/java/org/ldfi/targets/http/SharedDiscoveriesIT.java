@@ -93,10 +93,12 @@ class SharedDiscoveriesIT extends CampaignTestBase {
         String check = "test -z \"$LDFI_FAULTS\" -o -e %s/resumed && exit 0; mkdir %1$s/failed && exit 1;"
                 + " touch %1$s/blocked; until test -e %1$s/resumed; do sleep 0.1; done";
 
-        assertFlakyAfterRestart(formatFile(
+        String text = formatFile(
                 "untraced_fallback --fixed",
                 2000,
-                "repeats: 1\nexpect: {command: '" + check.formatted(directory) + "'}"));
+                "repeats: 1\nexpect: {command: '" + check.formatted(directory) + "'}");
+
+        assertThat(runWithRestart(text, "a").getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_UNTESTED);
     }
 
     @Test

@@ -48,9 +48,12 @@ final class AddressRouting {
         }
         Evidence swappedEvidence =
                 performLocked(addressLock.writeLock(), () -> judgeWithSwaps(experiment, mode, evidence));
-        // The search of a cluster has seen the routing of other workers, and here the crash may have met other calls.
+        // The search of a cluster has seen the routing of other workers. With several keys, the crash may have met
+        // other calls here.
         boolean isValid = swappedEvidence.nondeterminism() == null
-                && !(Boolean.TRUE.equals(swappedEvidence.passed()) && bed.discoveries.isOnCluster());
+                && !(Boolean.TRUE.equals(swappedEvidence.passed())
+                        && bed.discoveries.isOnCluster()
+                        && performWithoutSwaps(() -> usesSeveralReplicas(experiment)));
         return isValid ? swappedEvidence : evidence;
     }
 
@@ -108,6 +111,23 @@ final class AddressRouting {
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether {@code experiment}, without one of its crashes, calls more than one replica of that service. */
+    private boolean usesSeveralReplicas(Experiment experiment)
+            throws TargetException, IOException, InterruptedException {
+        for (String instance : experiment.faults().collectSubjects(FaultKind.CRASH)) {
+            long replicaCount =
+                    listCalledInstances(ExperimentJudge.removeFault(experiment, new Fault(FaultKind.CRASH, instance)))
+                            .stream()
+                            .filter(name -> Call.getService(name).equals(Call.getService(instance)))
+                            .distinct()
+                            .count();
+            if (replicaCount > 1) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns no instances if {@code experiment} does not pass. */

@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.proxy.CallRecord;
 import org.ldfi.targets.http.proxy.IdleCommand;
 import org.ldfi.targets.http.proxy.LateCall;
@@ -91,10 +93,13 @@ final class BackgroundCommands {
                 && last != null
                 && last.callName().startsWith(last.instance() + ".")
                 && endlessNames.add(last.callName())) {
-            String gap = "the " + last.callName()
-                    + " messages go on after the timeout_ms of a request without faults, and the"
-                    + " idle system does not repeat their content. Raise timeout_ms or, if they are a poll, list it under 'ignore'";
-            LOGGER.warn("{}", gap);
+            CoverageGap gap = GapKind.ENDLESS_CALLS.createGap(
+                    last.callName(),
+                    "the " + last.callName()
+                            + " messages go on after the timeout_ms of a request without faults, and the"
+                            + " idle system does not repeat their content",
+                    "Raise timeout_ms or, if they are a poll, list it under 'ignore'");
+            LOGGER.warn("{}. {}", gap.message(), gap.remedy());
             names.traffic.addGap(gap);
         }
     }

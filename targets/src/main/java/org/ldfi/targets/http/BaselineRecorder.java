@@ -17,8 +17,8 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.InvalidRequestException;
 import org.ldfi.model.Results;
-import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Observation.Failure;
@@ -392,9 +392,12 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         }
         for (String service : bed.firstStartCalls.listUnmatchedServices(experiment)) {
             bed.extendBaselines(trial, "to " + service);
-            bed.notices.add(RunNotes.GAP_PREFIX + "the very first request made calls to " + service
-                    + " that no restart brings back, so they got no faults. Keep the state that prevents them in"
-                    + " $LDFI_SCRATCH_DIRECTORY or clear it with 'reset'; set warm_up_requests to leave them untested");
+            bed.gaps.openGap(
+                    GapKind.FIRST_REQUEST_CALL.createGap(
+                            service,
+                            "the very first request made calls to " + service
+                                    + " that no restart brings back, so they got no faults",
+                            "Keep the state that prevents them in $LDFI_SCRATCH_DIRECTORY or clear it with 'reset'; set warm_up_requests to leave them untested"));
         }
     }
 

@@ -5,8 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.ldfi.lineage.AliasCheck;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Exchange;
 import org.ldfi.model.Experiment;
@@ -15,6 +20,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
+import org.ldfi.targets.coverage.GapKind;
 
 /**
  * The two paths of one attempt, which differ in their last segment.
@@ -23,6 +29,10 @@ import org.ldfi.model.SpanKind;
  * @param localPath the one that this process gives
  */
 record CallAlias(String path, String localPath) {
+    /** A segment of a name whose query key says that its value identifies a process or a day. */
+    private static final Pattern LOCAL_VALUE =
+            Pattern.compile("(?i)(host|hostname|node|pod|instance|port|pid|date|day)=.*");
+
     /** Returns the attempts in the path of {@code fault}, outermost first; none if it acts on an instance or a link. */
     static List<String> listAttempts(Fault fault) {
         return fault.kind().isOnAttempt() ? List.of(fault.getLocation().split("/", -1)) : List.of();
@@ -31,6 +41,33 @@ record CallAlias(String path, String localPath) {
     /** Returns {@code attempt}, or a path that ends with one, without its number. */
     static String removeNumber(String attempt) {
         return attempt.replaceFirst("@[0-9]+$", "");
+    }
+
+    /** Returns a gap if the two names differ in a value that is not known to belong to a process, whose services have {@code localPorts}. */
+    Optional<CoverageGap> findGap(Set<String> localPorts) {
+        String name = getCallName(path);
+        String localName = getCallName(localPath);
+        String[] segments = name.split("\\.", -1);
+        String[] localSegments = localName.split("\\.", -1);
+        boolean isGuess = segments.length == localSegments.length
+                && !CredentialDigests.matchesPlainName(localName, name)
+                && IntStream.range(0, segments.length)
+                        .anyMatch(index -> !isEquivalent(segments[index], localSegments[index], localPorts));
+        return isGuess
+                ? Optional.of(GapKind.CALL_ALIAS.createGap(
+                        name,
+                        "a worker or a resume did not see the call " + name + ", and its faults passed in " + localName
+                                + ", which may be another call",
+                        "If it is the same call, add a 'routes' entry for its path"))
+                : Optional.empty();
+    }
+
+    private static boolean isEquivalent(String segment, String localSegment, Set<String> localPorts) {
+        return segment.equals(localSegment)
+                || segment.endsWith(VaryingText.MASK)
+                || localSegment.endsWith(VaryingText.MASK)
+                || LOCAL_VALUE.matcher(localSegment).matches()
+                || localPorts.stream().anyMatch(localSegment::contains);
     }
 
     /** Returns whether two of {@code faults} would be on one attempt. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -47,6 +48,15 @@ final class CallAliases {
         return resolveExperiment(experiment).equals(localExperiment) && (isFailure || !rejectCandidate(experiment))
                 ? restoreNames(experiment, evidence)
                 : null;
+    }
+
+    /** Returns the aliases that {@link #resolveExperiment} applies to {@code experiment}. */
+    synchronized List<CallAlias> listAliases(Experiment experiment) {
+        CallAlias alias = findAlias(experiment);
+        return alias == null
+                ? List.of()
+                : Stream.concat(Stream.of(alias), listAliases(alias.resolveExperiment(experiment)).stream())
+                        .toList();
     }
 
     private Evidence restoreNames(Experiment experiment, Evidence evidence) {

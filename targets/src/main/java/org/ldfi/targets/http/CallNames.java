@@ -31,6 +31,7 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.RunNotes;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.proxy.TrafficProfile;
 
 /**
@@ -321,9 +322,12 @@ final class CallNames {
                         .contains(new Fault(
                                 FaultKind.CRASH_MID_RESPONSE,
                                 call.path() + FaultKind.STEP_SEPARATOR + FaultKind.MAX_CUT_MESSAGE_COUNT)))
-                .forEach(call -> traffic.addGap("the response of " + call.callName()
-                        + " was cut only after each of its first " + FaultKind.MAX_CUT_MESSAGE_COUNT
-                        + " messages. Request a shorter stream, or leave its cuts out with --exclude"));
+                .forEach(call -> traffic.addGap(GapKind.LONG_STREAM.createGap(
+                        call.callName(),
+                        "the response of " + call.callName()
+                                + " was cut only after each of its first " + FaultKind.MAX_CUT_MESSAGE_COUNT
+                                + " messages",
+                        "Request a shorter stream, or leave its cuts out with --exclude")));
         observation.streamCalls().forEach(call -> publishedNames.add(call.callName()));
     }
 

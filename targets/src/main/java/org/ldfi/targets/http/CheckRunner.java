@@ -3,17 +3,24 @@ package org.ldfi.targets.http;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.StepClient.Response;
+import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /** Runs and repeats {@code expect.command}, and keeps what runs without faults have shown about it. Thread-safe. */
 final class CheckRunner {
@@ -23,10 +30,12 @@ final class CheckRunner {
     /** A cumulative check is excused in all later runs, so one failure does not prove it. */
     private static final int CUMULATIVE_FAILURE_COUNT = 2;
 
+    private static final String REPAIR_TEST_NAME = "repeats of the check during late_window_ms";
+
     private final OutcomeCheck outcomeCheck;
 
-    /** For the requests whose check passes only some time after a run without faults: the longest such time. */
-    private final Map<Experiment, Long> repairNanosByRequest = new ConcurrentHashMap<>();
+    /** For the experiments whose check passes only after some time, for a known reason: the longest such time. */
+    private final Map<Experiment, Long> repairNanosByExperiment = new ConcurrentHashMap<>();
 
     /** The last passing response to each request without faults. */
     private final Map<Experiment, Response> faultFreeResponses = new ConcurrentHashMap<>();
@@ -40,13 +49,39 @@ final class CheckRunner {
     /** The requests whose check of a run without faults fails once later requests have been served, as one that reads the latest order does. */
     private final Set<Experiment> latestOnlyRequests = ConcurrentHashMap.newKeySet();
 
+    /** The pending gaps of the checks that have failed for a whole window. The trials of this process judge those failures. */
+    private final Set<UUID> judgedGapIds = ConcurrentHashMap.newKeySet();
+
     private volatile boolean usesTcpProxy;
 
     /** Whether the command sends anything through a proxy, which must not pass for late work; null until that is measured. */
     private volatile @Nullable Boolean usesProxy;
 
-    /** What the command needs to check one run. */
-    record Check(SystemCopy copy, Experiment experiment, String runId, Response response, boolean isFirstRequest) {}
+    /**
+     * What the command needs to check one run.
+     *
+     * @param callNamesByExecution receives the calls without trace context that arrive during each execution of the command
+     */
+    record Check(
+            SystemCopy copy,
+            Experiment experiment,
+            String runId,
+            Response response,
+            boolean isFirstRequest,
+            List<Set<String>> callNamesByExecution) {
+        Check(SystemCopy copy, Experiment experiment, String runId, Response response, boolean isFirstRequest) {
+            this(copy, experiment, runId, response, isFirstRequest, new ArrayList<>());
+        }
+
+        /** Returns the calls that may be late work. Only one that came in each of several executions is known to be the command's own. */
+        List<String> listUnattributedCalls() {
+            return callNamesByExecution.stream()
+                    .flatMap(Set::stream)
+                    .filter(name -> callNamesByExecution.size() == 1
+                            || !callNamesByExecution.stream().allMatch(names -> names.contains(name)))
+                    .toList();
+        }
+    }
 
     CheckRunner(OutcomeCheck outcomeCheck) {
         this.outcomeCheck = outcomeCheck;
@@ -55,6 +90,10 @@ final class CheckRunner {
     /** Returns whether the command reaches a plain TCP service through its proxy, directly or through another service. */
     boolean usesTcpProxy() {
         return usesTcpProxy;
+    }
+
+    boolean usesProxy() {
+        return Boolean.TRUE.equals(usesProxy);
     }
 
     /** Records that the check of {@code faultFree} fails when that request is repeated. Returns false if it was already cumulative. */
@@ -143,13 +182,16 @@ final class CheckRunner {
                 || runCommand(unusedCheck, true) == null) {
             trial.bed()
                     .gaps
-                    .addGap(
+                    .openGap(
                             trial,
-                            "after a run of ["
-                                    + check.experiment().faults()
-                                    + "], expect.command failed once later requests had been served ("
-                                    + failure.reason()
-                                    + "), but passes with the response to a run without faults. If those requests completed its work, let the check accept that state; otherwise it is a defect");
+                            GapKind.CHECK_AFTER_LATER_REQUESTS.createGap(
+                                    check.experiment().faults().toString(),
+                                    "after a run of ["
+                                            + check.experiment().faults()
+                                            + "], expect.command failed once later requests had been served ("
+                                            + failure.reason()
+                                            + "), but passes with the response to a run without faults",
+                                    "If those requests completed its work, let the check accept that state; otherwise it is a defect"));
         }
         return null;
     }
@@ -163,6 +205,7 @@ final class CheckRunner {
     private @Nullable Failure runCommand(Check check, boolean pausesIdleWatch)
             throws IOException, InterruptedException {
         if (pausesIdleWatch) {
+            check.copy().getProxies().pollUntracedCalls();
             check.copy().beginRun();
         }
         try {
@@ -171,6 +214,7 @@ final class CheckRunner {
         } finally {
             if (pausesIdleWatch) {
                 check.copy().endRun();
+                check.callNamesByExecution().add(check.copy().getProxies().pollUntracedCalls());
             }
         }
     }
@@ -185,6 +229,24 @@ final class CheckRunner {
         if (trial.bed().failures.countUnexplainedFailures(trial.experiment()) > 0) {
             return failure;
         }
+        Set<UUID> gapIds = new HashSet<>();
+        try {
+            Failure lastingFailure = repeatFailedCheck(trial, check, failure, gapIds);
+            if (lastingFailure == null) {
+                trial.bed().gaps.closeByTest(opened -> gapIds.contains(opened.id()), REPAIR_TEST_NAME);
+            } else {
+                judgedGapIds.addAll(gapIds);
+            }
+            return lastingFailure;
+        } catch (OutdatedRunException e) {
+            trial.bed().gaps.closeByTest(opened -> gapIds.contains(opened.id()), Trial.REPEAT_TEST_NAME);
+            throw e;
+        }
+    }
+
+    /** Adds the ids of the pending gaps that it opens to {@code gapIds}. They keep a stop of this process from losing the failure. */
+    private @Nullable Failure repeatFailedCheck(Trial trial, Check check, Failure failure, Set<UUID> gapIds)
+            throws TargetException, IOException, InterruptedException {
         ActiveClock clock = trial.bed().clock;
         long startNanos = clock.getNanos();
         long endNanos = startNanos + trial.bed().file.timing().lateWindow().toNanos();
@@ -194,7 +256,16 @@ final class CheckRunner {
                 intervalNanos += intervalNanos / 2) {
             // The check also fails if a signal has stopped the services.
             trial.bed().pool.checkOpen();
-            publishFailedCheck(trial, check, clock.getNanos() - startNanos);
+            long failureNanos = clock.getNanos() - startNanos;
+            if (check.experiment().faults().size() > 0 && !isUsualDelay(trial, failureNanos)) {
+                gapIds.add(trial.bed()
+                        .gaps
+                        .openPendingGap(
+                                GapKind.INTERRUPTED_CHECK,
+                                check.experiment(),
+                                failure.reason(),
+                                TimeUnit.NANOSECONDS.toSeconds(failureNanos)));
+            }
             trial.awaitTime(Duration.ofNanos(Math.max(0, Math.min(intervalNanos, endNanos - clock.getNanos()))));
             checkStartNanos = clock.getNanos();
             if (runCheck(check) == null) {
@@ -218,35 +289,42 @@ final class CheckRunner {
             bed.settleTimes.requireHold(trial.experiment());
         }
         bed.settleTimes.pollLateCalls(check.copy().getRegistry());
-        Experiment faultFree = trial.deriveExperiment(FaultSet.EMPTY);
-        if (faultFree.equals(trial.experiment())) {
-            repairNanosByRequest.merge(faultFree, delayNanos, Math::max);
-        } else if (!bed.settleTimes.needsHold(trial.experiment()) && !isUsualDelay(trial, delayNanos)) {
-            bed.gaps.addGap(
+        FaultSet faults = trial.experiment().faults();
+        if (faults.size() == 0 || bed.settleTimes.needsHold(trial.experiment())) {
+            repairNanosByExperiment.merge(trial.experiment(), delayNanos, Math::max);
+        } else if (!isUsualDelay(trial, delayNanos)) {
+            bed.gaps.openGap(
                     trial,
-                    "expect.command failed after a run of ["
-                            + trial.experiment().faults() + "], and passed later without any call. If it"
-                            + " awaits work in the background, raise settle_ms above the time of that work; if it saw a violation that has vanished, make it read state that lasts");
-        } else {
-            bed.failures.addRepairedCheck(new Discovery.RepairedCheck(
-                    Discovery.ExperimentKey.of(check.experiment()), TimeUnit.NANOSECONDS.toSeconds(delayNanos)));
+                    GapKind.VANISHED_VIOLATION.createGap(
+                            faults.toString(),
+                            "expect.command failed after a run of [" + faults + "], and passed later without any call",
+                            "If it awaits work in the background, raise settle_ms above the time of that work; if it saw a violation that has vanished, make it read state that lasts"));
         }
     }
 
-    /** Keeps a stop of this process from losing a failure that the usual delay does not explain. */
-    private void publishFailedCheck(Trial trial, Check check, long delayNanos) {
-        if (check.experiment().faults().size() > 0 && !isUsualDelay(trial, delayNanos)) {
-            trial.bed()
-                    .discoveries
-                    .publishDiscovery(new Discovery.FailedCheck(
-                            Discovery.ExperimentKey.of(check.experiment()),
-                            TimeUnit.NANOSECONDS.toSeconds(delayNanos)));
-        }
+    /** Closes the pending gaps that the pass of {@code trial} explains: its own, and those whose check failed for about as long as a repaired one. */
+    void closeExplainedGaps(Trial trial) {
+        trial.bed()
+                .gaps
+                .closeByTest(
+                        opened -> opened.isPendingFor(trial.experiment()) && judgedGapIds.contains(opened.id()),
+                        "control runs on a new system");
+        trial.bed()
+                .gaps
+                .closeByTest(
+                        opened -> opened.isPendingFor(trial.experiment())
+                                && GapKind.INTERRUPTED_CHECK.isKindOf(opened.gap())
+                                && isUsualDelay(
+                                        trial,
+                                        TimeUnit.SECONDS.toNanos(Objects.requireNonNull(opened.pendingFailure())
+                                                .failureSeconds())),
+                        REPAIR_TEST_NAME);
     }
 
     private boolean isUsualDelay(Trial trial, long delayNanos) {
-        Long usualDelayNanos = repairNanosByRequest.get(trial.deriveExperiment(FaultSet.EMPTY));
-        return usualDelayNanos != null && isSimilarDelay(delayNanos, usualDelayNanos);
+        return Stream.of(trial.deriveExperiment(FaultSet.EMPTY), trial.experiment())
+                .map(repairNanosByExperiment::get)
+                .anyMatch(usualDelayNanos -> usualDelayNanos != null && isSimilarDelay(delayNanos, usualDelayNanos));
     }
 
     static boolean isSimilarDelay(long delayNanos, long usualDelayNanos) {

@@ -1,82 +1,156 @@
 package org.ldfi.targets.http;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.ldfi.model.RunNotes;
-import org.ldfi.targets.http.Discovery.Gap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CoverageGap;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.ScopeLimit;
+import org.ldfi.targets.coverage.GapKind;
+import org.ldfi.targets.coverage.GapWaiver;
+import org.ldfi.targets.http.Discovery.ClosedGap;
+import org.ldfi.targets.http.Discovery.ExperimentKey;
+import org.ldfi.targets.http.Discovery.OpenedGap;
+import org.ldfi.targets.http.Discovery.PendingFailure;
 
 /**
- * Shares the coverage gaps with all processes of the campaign. Like a failure, a gap outlasts its process and a new search, unless copies
- * that disturbed each other explain it. Thread-safe.
+ * The coverage gaps of all processes of the campaign. A gap outlasts its process and a new search. Only a finding, a further test or a
+ * waiver closes it. A <em>pending</em> gap is a failure that further runs are examining. It reaches the verdict only if its experiment
+ * passes while it is open, so a cancelled duplicate of an experiment changes no verdict. Thread-safe.
  */
-final class CoverageGaps implements AutoCloseable {
-    private final TestBed bed;
-    private final Map<String, Gap> gapsByNotice = new HashMap<>();
-
-    /** Late calls also reach a process that has no experiment. */
-    private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("coverage-gaps", true));
-
+final class CoverageGaps {
+    private final DiscoveryChannel discoveries;
+    private final List<GapWaiver> waivers;
+    private final Map<UUID, OpenedGap> openGapsById = new LinkedHashMap<>();
+    private final Map<UUID, ClosedGap> closuresById = new HashMap<>();
     /** The trials up to this version of the knowledge ran beside copies that have proved to disturb each other. */
     private int disturbedVersion = -1;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The trials make the same call, and report its failure.
-    CoverageGaps(TestBed bed) {
-        this.bed = bed;
-        timer.scheduleWithFixedDelay(this::publishGaps, 0, Trial.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    CoverageGaps(DiscoveryChannel discoveries, List<GapWaiver> waivers) {
+        this.discoveries = discoveries;
+        this.waivers = waivers;
     }
 
-    /** Adds a gap that {@code trial} has shown, and that another copy may have caused. */
-    synchronized void addGap(Trial trial, String description) {
+    /** Logs {@code gap}, unless one with its kind and subject is open. */
+    synchronized void openGap(CoverageGap gap) {
+        openNewGap(gap, false);
+    }
+
+    /** As {@link #openGap(CoverageGap)}, for a gap of {@code trial} that another copy of the services may have caused. */
+    synchronized void openGap(Trial trial, CoverageGap gap) {
         if (trial.knowledge().version > disturbedVersion) {
-            publishGap(RunNotes.GAP_PREFIX + description, true);
-            bed.notices.add(RunNotes.GAP_PREFIX + description);
+            openNewGap(gap, true);
         }
     }
 
-    /** Takes account of the late calls, and logs the new gaps that the proxies have shown. */
-    void publishGaps() {
-        bed.pool.listCopies().forEach(copy -> bed.settleTimes.pollLateCalls(copy.getRegistry()));
-        List<String> trafficGaps = bed.names.traffic.listGaps(List.of());
-        synchronized (this) {
-            Stream.concat(bed.notices.stream(), trafficGaps.stream().map(gap -> RunNotes.GAP_PREFIX + gap))
-                    .filter(notice -> notice.startsWith(RunNotes.GAP_PREFIX))
-                    .forEach(notice -> publishGap(notice, false));
+    private void openNewGap(CoverageGap gap, boolean mayBeInterference) {
+        if (listOpenGaps().stream().map(CoverageGap::toKey).noneMatch(gap.toKey()::equals)) {
+            publishGap(new OpenedGap(UUID.randomUUID(), gap, mayBeInterference, null));
         }
     }
 
-    private synchronized void publishGap(String notice, boolean mayBeInterference) {
-        if (!gapsByNotice.containsKey(notice)) {
-            Gap gap = new Gap(UUID.randomUUID(), notice, mayBeInterference);
-            gapsByNotice.put(notice, gap);
-            bed.discoveries.publishDiscovery(gap);
+    /** Logs that a run of {@code experiment} has failed with {@code reason} for {@code failureSeconds}, and returns the id of that gap. */
+    synchronized UUID openPendingGap(GapKind kind, Experiment experiment, String reason, long failureSeconds) {
+        OpenedGap opened = createPendingGap(
+                UUID.randomUUID(), kind, new PendingFailure(ExperimentKey.of(experiment), failureSeconds), reason);
+        publishGap(opened);
+        return opened.id();
+    }
+
+    static OpenedGap createPendingGap(UUID id, GapKind kind, PendingFailure failure, String reason) {
+        String faults = failure.experiment().toExperiment().faults().toString();
+        CoverageGap gap = kind.createGap(
+                faults,
+                "a run of [" + faults + "] failed (" + reason
+                        + "), and its process stopped before further runs had explained that",
+                "Run a new campaign");
+        return new OpenedGap(id, gap, true, failure);
+    }
+
+    synchronized boolean hasPendingGap(Experiment experiment) {
+        return openGapsById.values().stream().anyMatch(opened -> opened.isPendingFor(experiment));
+    }
+
+    /** Makes the pending gaps of {@code experiment}, which is about to pass, part of the verdict. */
+    synchronized void confirmPendingGaps(Experiment experiment) {
+        findGaps(opened -> opened.isPendingFor(experiment))
+                .forEach(opened -> publishGap(new OpenedGap(opened.id(), opened.gap(), true, null)));
+    }
+
+    private void publishGap(OpenedGap opened) {
+        Optional<GapWaiver> waiver =
+                waivers.stream().filter(other -> other.covers(opened.gap())).findFirst();
+        if (waiver.isPresent() && opened.pendingFailure() == null) {
+            discoveries.publishDiscovery(
+                    new Discovery.WaivedGap(opened.gap(), waiver.get().reason()));
+        } else {
+            discoveries.publishDiscovery(opened);
+            adoptGap(opened);
         }
     }
 
-    synchronized void adoptGap(Gap gap) {
-        gapsByNotice.putIfAbsent(gap.notice(), gap);
-        bed.notices.add(gap.notice());
+    /** Closes the gaps that {@code isCovered} accepts, since the test with {@code testName} has covered them. */
+    synchronized void closeByTest(Predicate<OpenedGap> isCovered, String testName) {
+        findGaps(isCovered).forEach(opened -> closeGap(opened, null, testName));
     }
 
-    /** Withdraws the gaps of the trials up to {@code knowledgeVersion}, which is the current one. */
+    /** Closes the gaps that {@code isExplained} accepts, since a failure of {@code experiment} counts. */
+    synchronized void closeByFinding(Predicate<OpenedGap> isExplained, ExperimentKey experiment) {
+        findGaps(isExplained).forEach(opened -> closeGap(opened, experiment, ""));
+    }
+
+    private void closeGap(OpenedGap opened, @Nullable ExperimentKey finding, String testName) {
+        ClosedGap closed =
+                new ClosedGap(opened.id(), opened.pendingFailure() == null ? opened.gap() : null, finding, testName);
+        discoveries.publishDiscovery(closed);
+        closuresById.put(opened.id(), closed);
+        openGapsById.remove(opened.id());
+    }
+
+    synchronized void adoptGap(OpenedGap opened) {
+        openGapsById.put(opened.id(), opened);
+        applyClosure(opened.id());
+    }
+
+    synchronized void adoptClosure(ClosedGap closed) {
+        closuresById.put(closed.id(), closed);
+        applyClosure(closed.id());
+    }
+
+    /** One process may close a pending gap while another confirms it. The closure is then logged again, for the verdict. */
+    private void applyClosure(UUID id) {
+        OpenedGap opened = openGapsById.get(id);
+        ClosedGap closed = closuresById.get(id);
+        if (opened != null && closed != null) {
+            closeGap(opened, closed.finding(), closed.testName());
+        }
+    }
+
+    /** Closes the gaps of the trials up to {@code knowledgeVersion}, which is the current one. */
     synchronized void explainByInterference(int knowledgeVersion) {
         disturbedVersion = knowledgeVersion;
-        gapsByNotice.values().stream()
-                .filter(Gap::mayBeInterference)
-                .map(Gap::notice)
-                .forEach(bed.notices::remove);
-        gapsByNotice.values().removeIf(Gap::mayBeInterference);
+        closeByTest(OpenedGap::mayBeInterference, "a new search on one copy of the services");
     }
 
-    @Override
-    public void close() {
-        timer.shutdownNow();
+    /** Returns the gaps that prevent a pass. */
+    synchronized List<CoverageGap> listOpenGaps() {
+        return findGaps(opened -> opened.pendingFailure() == null).stream()
+                .map(OpenedGap::gap)
+                .distinct()
+                .toList();
+    }
+
+    private List<OpenedGap> findGaps(Predicate<OpenedGap> isIncluded) {
+        return openGapsById.values().stream().filter(isIncluded).toList();
+    }
+
+    /** Makes the verdict state {@code limit}. */
+    void addLimit(ScopeLimit limit) {
+        discoveries.publishDiscovery(new Discovery.Limit(limit));
     }
 }

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
@@ -160,9 +162,12 @@ final class CrashRecovery {
     }
 
     /** Describes the coverage gap of an {@code instance} that needs a restart and has no process of its own. */
-    static String describeGap(Instance instance) {
-        return "expect.command passed only after the crashed " + instance.name() + " could resend its blocked commands,"
-                + " which a real crash loses. Give that service a 'start' command of its own that stays in the foreground";
+    static CoverageGap describeGap(Instance instance) {
+        return GapKind.RESENT_COMMANDS.createGap(
+                instance.name(),
+                "expect.command passed only after the crashed " + instance.name()
+                        + " could resend its blocked commands, which a real crash loses",
+                "Give that service a 'start' command of its own that stays in the foreground");
     }
 
     private synchronized boolean needsRestart(RecoveryKey key) {

@@ -1,13 +1,18 @@
 package org.ldfi.targets.http;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.GapClosure;
 import org.ldfi.model.Request;
+import org.ldfi.model.ScopeLimit;
 
 /**
  * What one process has learned about the services, and all processes of the campaign need. It is logged as JSON. Equal ones are logged
@@ -35,22 +40,9 @@ sealed interface Discovery {
             ExperimentKey experiment,
             String reason,
             boolean isFinal,
-            @Nullable String explanation) implements Discovery {}
-
-    /**
-     * The check of a run has failed for {@code delaySeconds}, and is being repeated. A {@link FailedRun}, a {@link RepairedCheck}, late work
-     * or a coverage gap follows, unless its process stops.
-     */
-    record FailedCheck(ExperimentKey experiment, long delaySeconds) implements Discovery {}
-
-    /** A failed check has begun to pass after {@code delaySeconds}, and a resend or the runs without faults explain that. */
-    record RepairedCheck(ExperimentKey experiment, long delaySeconds) implements Discovery {}
-
-    /** The check of a run has failed in a shared window, which is being repeated. A {@link ResolvedSuspicion} follows, unless that is interrupted. */
-    record Suspicion(UUID id, ExperimentKey experiment, String reason) implements Discovery {}
-
-    /** Further windows have examined the {@link Suspicion} with {@code id}. */
-    record ResolvedSuspicion(UUID id) implements Discovery {}
+            @Nullable String explanation,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> untracedCalls)
+            implements Discovery {}
 
     /** The calls of a first run that later runs lack; see {@link FirstStartCalls}. */
     record UnmatchedCalls(UUID id, ExperimentKey experiment, List<FirstStartCalls.CallDigest> calls)
@@ -72,8 +64,39 @@ sealed interface Discovery {
     /** See {@link CallNames}. */
     record NamingRule(List<String> rule) implements Discovery {}
 
-    /** See {@link CoverageGaps}. */
-    record Gap(UUID id, String notice, boolean mayBeInterference) implements Discovery {}
+    /** A run of {@code experiment} has failed for {@code failureSeconds}, and further runs are examining that. */
+    record PendingFailure(ExperimentKey experiment, long failureSeconds) {}
+
+    /** See {@link CoverageGaps}. A gap that is confirmed keeps its {@code id}, and has no {@code pendingFailure}. */
+    record OpenedGap(
+            UUID id,
+            CoverageGap gap,
+            boolean mayBeInterference,
+            @Nullable PendingFailure pendingFailure) implements Discovery {
+        boolean isPendingFor(Experiment experiment) {
+            return pendingFailure != null && pendingFailure.experiment().equals(ExperimentKey.of(experiment));
+        }
+    }
+
+    /**
+     * Closes the {@link OpenedGap} with {@code id}, by a {@code finding} or else by the test with {@code testName}.
+     *
+     * @param gap null if it was pending, and so is no part of the verdict
+     */
+    record ClosedGap(
+            UUID id, @Nullable CoverageGap gap, @Nullable ExperimentKey finding, String testName) implements Discovery {
+        GapClosure toClosure() {
+            return finding == null
+                    ? new GapClosure.FurtherTest(testName)
+                    : new GapClosure.Finding(finding.toExperiment());
+        }
+    }
+
+    /** The services file waives {@code gap}. */
+    record WaivedGap(CoverageGap gap, String reason) implements Discovery {}
+
+    /** The verdict must state {@code limit}. Other processes do not read it. */
+    record Limit(ScopeLimit limit) implements Discovery {}
 
     /** Some call comes only after many requests. */
     record RareCall() implements Discovery {}

@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.CampaignContext;
+import org.ldfi.model.GapClosure;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Exchanges {@linkplain Discovery discoveries} with the log of the current campaign, if there is one. Thread-safe. */
@@ -53,11 +55,21 @@ final class DiscoveryChannel {
                 && run.explanation() == null
                 && !run.experiment().faults().isEmpty()) {
             campaign.addFailure(text, run.experiment().toExperiment());
-        } else if (discovery instanceof Discovery.Gap gap && !isPolled) {
-            campaign.addGap(text, gap.notice());
+        } else if (discovery instanceof Discovery.OpenedGap opened && opened.pendingFailure() == null) {
+            campaign.openGap(text, opened.gap());
+        } else if (discovery instanceof Discovery.ClosedGap closed && closed.gap() != null) {
+            campaign.closeGap(text, closed.gap(), closed.toClosure());
+        } else if (discovery instanceof Discovery.WaivedGap waived) {
+            campaign.closeGap(text, waived.gap(), new GapClosure.Waiver(waived.reason()));
+        } else if (discovery instanceof Discovery.Limit limit) {
+            campaign.addLimit(limit.limit());
         } else {
             campaign.addDiscovery(text);
         }
+    }
+
+    synchronized boolean hasCampaign() {
+        return campaign != null;
     }
 
     synchronized boolean isOnCluster() {
@@ -79,11 +91,15 @@ final class DiscoveryChannel {
         }
         for (String text : campaign.listDiscoveries(readCount)) {
             readCount++;
-            Entry entry = text.isEmpty() ? null : JsonMapper.shared().readValue(text, Entry.class);
-            if (entry != null && ownBuildId.equals(entry.buildId()) && knownDiscoveries.add(entry.discovery())) {
-                discoveries.add(entry.discovery());
+            JsonNode entry = JsonMapper.shared().readTree(text);
+            if (ownBuildId.equals(entry.path("buildId").stringValue(null))) {
+                FormerDiscoveries.readDiscoveries(entry.get("discovery")).stream()
+                        .filter(knownDiscoveries::add)
+                        .forEach(discoveries::add);
             }
         }
+        // A gap of an earlier format lasts only as long as its search, unless it is logged again.
+        discoveries.stream().filter(FormerDiscoveries::isFormerGap).forEach(this::logDiscovery);
         return discoveries;
     }
 }

@@ -5,11 +5,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
@@ -38,8 +36,7 @@ final class ExperimentJudge {
     private final TestBed bed;
     private final LateWorkWatch lateWork;
 
-    /** The fewest runs that a passing set with faults has had. */
-    private final AtomicInteger minPassCount = new AtomicInteger(Integer.MAX_VALUE);
+    private final ScopeLimits limits;
 
     /** What an answer is for. */
     enum AnswerMode {
@@ -67,6 +64,7 @@ final class ExperimentJudge {
     ExperimentJudge(TestBed bed) {
         this.bed = bed;
         this.lateWork = new LateWorkWatch(bed);
+        this.limits = new ScopeLimits(bed.file, bed.gaps);
     }
 
     /**
@@ -100,18 +98,6 @@ final class ExperimentJudge {
         });
     }
 
-    /** States the failure rate that the passes could have missed; nothing if no set with faults has passed. */
-    Optional<String> describeMissedRate() {
-        int count = Math.min(minPassCount.get(), Math.max(bed.file.repeatCount(), RepeatPolicy.DETECTION_PASS_COUNT));
-        return minPassCount.get() == Integer.MAX_VALUE
-                ? Optional.empty()
-                : Optional.of(String.format(
-                        Locale.ROOT,
-                        "rare failures: each passing set ran at least %s. A failure in under %.0f%% of its runs may have been missed (95%% confidence)",
-                        count == 1 ? "once" : count + " times",
-                        100 * RepeatPolicy.computeMissedRate(count)));
-    }
-
     private Evidence repeatTrials(Experiment experiment, Judging judging)
             throws TargetException, IOException, InterruptedException {
         bed.names.adoptNames(experiment.faults());
@@ -126,6 +112,10 @@ final class ExperimentJudge {
                     continue;
                 }
                 if (bed.file.buildWatch().confirmStart(generation)) {
+                    if (Boolean.TRUE.equals(answer.passed()) && bed.settleTimes.hasPassed(trial.experiment())) {
+                        aliases.listAliases(experiment)
+                                .forEach(alias -> alias.findGap(collectPorts()).ifPresent(bed.gaps::openGap));
+                    }
                     return answer;
                 }
                 // The baselines are those of processes that may have missed a deployment.
@@ -141,6 +131,14 @@ final class ExperimentJudge {
         }
         throw TargetException.ofInfrastructure(bed.file.sourceName()
                 + ": the names of calls keep changing; add 'routes' for the paths with generated parts");
+    }
+
+    private Set<String> collectPorts() {
+        return bed.pool.listCopies().stream()
+                .flatMap(copy -> copy.getDeployment().instances().stream())
+                .flatMap(instance -> Stream.of(instance.address(), instance.upstream()))
+                .map(address -> Integer.toString(address.getPort()))
+                .collect(Collectors.toSet());
     }
 
     private Evidence judgeTrial(Trial trial, AnswerMode mode)
@@ -173,8 +171,10 @@ final class ExperimentJudge {
         Sample sample = decision.sample();
         List<Fault> otherPoints = List.of();
         if (decision.isPass()) {
+            bed.executor.checks.closeExplainedGaps(trial);
+            bed.gaps.confirmPendingGaps(experiment);
             bed.settleTimes.addPass(experiment, Set.of());
-            minPassCount.accumulateAndGet(observations.size(), Math::min);
+            limits.addPass(experiment.faults(), observations);
             otherPoints = listOtherPoints(trial, baseline, observations, sample.run());
             remarks.addAll(CallNames.describeSimilarCalls(observations));
         } else if (decision.flakiness() == null
@@ -194,6 +194,7 @@ final class ExperimentJudge {
         baseline.runs().forEach(bed.names::publishNames);
         trial.checkCurrent();
         bed.failures.addAnswer(trial.experiment(), true);
+        limits.addBaseline(baseline.runs(), bed.executor.checks.usesProxy());
         List<RunNotes.Remark> remarks =
                 new ArrayList<>(Remarks.listRemarks(bed.file, baseline, bed.pool.getOutsideResources()));
         remarks.addAll(Remarks.listCommandRemarks(bed));
@@ -374,8 +375,8 @@ final class ExperimentJudge {
                     trial,
                     baseline,
                     passCount,
-                    bed.failures.countUnexplainedFailures(experiment) + (trial.hasUnfinishedCheck() ? 1 : 0),
-                    bed.failures.needsRefutation(experiment));
+                    bed.failures.countUnexplainedFailures(experiment),
+                    bed.failures.needsRefutation(experiment) || bed.gaps.hasPendingGap(experiment));
             PhaseRunner runner = new PhaseRunner(trial, baseline, lease, tally);
             Decision decision = runner.runUntilDecided();
             if (decision.sample().hasFailed() && bed.names.hasSwappedHeader(experiment.faults())) {
@@ -544,6 +545,10 @@ final class ExperimentJudge {
                     new Fault(FaultKind.HANG, instance),
                     new Fault(FaultKind.OUTAGE, Call.getService(instance))));
         }
+        // As InjectionPoints does, leave out the refusals that would fail the client's last step.
+        ServicesFile.Service entry = bed.file.getLastEntry();
+        points.remove(new Fault(FaultKind.CRASH, entry.formatInstanceName(0)));
+        points.remove(new Fault(FaultKind.OUTAGE, entry.name()));
         return new Reach(points, reliablePoints, List.copyOf(sites));
     }
 

@@ -14,6 +14,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.CheckRunner.Check;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
@@ -80,12 +81,12 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         Failure checkFailure =
                 violation == null ? null : violation.sample().run().failure();
         // A later request may have failed by the same violation.
-        if (checkFailure == null || failure.reason().endsWith(": " + checkFailure.reason())) {
+        if (checkFailure == null || failure.isSameAs(checkFailure)) {
             return decision;
         }
         // The reason of a later request may hold its own check. The window after the violation repeats that request
         // without it.
-        if (!failure.isUntraced() && !failure.reason().contains(Results.LATER_CHECK_SEPARATOR)) {
+        if (!failure.isUntraced() && failure.firstReason() == null) {
             return Objects.requireNonNull(violation);
         }
         return appendCheck(sample, checkFailure);
@@ -132,11 +133,15 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         samples.stream()
                 .filter(Sample::isCounted)
                 .findFirst()
-                .ifPresent(sample -> bed.gaps.addGap(
+                .ifPresent(sample -> bed.gaps.openGap(
                         trial,
-                        "only some failed runs under ["
-                                + trial.experiment().faults() + "] were followed by a further failure: "
-                                + Objects.requireNonNull(sample.run().failure()).reason()));
+                        GapKind.INTERMITTENT_FAILURE.createGap(
+                                trial.experiment().faults().toString(),
+                                "only some failed runs under ["
+                                        + trial.experiment().faults() + "] were followed by a further failure: "
+                                        + Objects.requireNonNull(sample.run().failure())
+                                                .reason(),
+                                "")));
         return null;
     }
 
@@ -253,16 +258,10 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
         return failure == null || failure.result() == null ? null : run.withFailure(failure);
     }
 
-    /** Appends the reason of {@code responseRun}, so that the acceptance of the further failure does not cover another response. */
+    /** Adds the failure of {@code responseRun}, if it has one, to that of {@code run}. */
     private static Observation addResponse(Observation run, Observation responseRun) {
         Failure failure = Objects.requireNonNull(run.failure());
         Failure response = responseRun.failure();
-        return response == null
-                ? run
-                : run.withFailure(new Failure(
-                        failure.result(),
-                        failure.reason() + " (" + response.reason() + ")",
-                        failure.remedy(),
-                        response));
+        return response == null ? run : run.withFailure(failure.withResponse(response));
     }
 }

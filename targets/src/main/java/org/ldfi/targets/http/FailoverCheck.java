@@ -67,6 +67,9 @@ final class FailoverCheck {
             return run;
         }
         return run.withFailure(new Failure(
-                NO_FAILOVER, failure.reason() + "; only one replica of " + service + " was tried", failure.remedy()));
+                failure.kind(),
+                NO_FAILOVER,
+                failure.reason() + "; only one replica of " + service + " was tried",
+                failure.remedy()));
     }
 }

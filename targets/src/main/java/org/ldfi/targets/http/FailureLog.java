@@ -2,20 +2,19 @@ package org.ldfi.targets.http;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.Discovery.ExperimentKey;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunClassifier.Sample;
@@ -30,18 +29,14 @@ final class FailureLog {
     private static final int MAX_NOTICE_COUNT = 10;
 
     private final DiscoveryChannel discoveries;
+    private final CoverageGaps gaps;
     private final Map<Experiment, Entry> entriesByExperiment = new LinkedHashMap<>();
-    /** For how many seconds the check of each experiment has failed in another process, which has not logged a failure of that run. */
-    private final Map<Experiment, Long> unfinishedChecks = new HashMap<>();
-
-    private final Map<Experiment, Long> repairSecondsByExperiment = new HashMap<>();
-
-    private final Map<UUID, Experiment> suspectedExperimentsById = new HashMap<>();
-    private final Set<Experiment> resolvedExperiments = new HashSet<>();
 
     private static final class Entry {
         String reason = "";
         String explanation = "";
+        /** The calls without trace context that {@link #reason} names. */
+        List<String> untracedCalls = List.of();
         /** Whether work that follows the run could have made it pass. */
         boolean dependsOnLateWork;
 
@@ -66,7 +61,8 @@ final class FailureLog {
         boolean isReported;
     }
 
-    FailureLog(DiscoveryChannel discoveries) {
+    FailureLog(DiscoveryChannel discoveries, CoverageGaps gaps) {
+        this.gaps = gaps;
         this.discoveries = discoveries;
     }
 
@@ -100,7 +96,8 @@ final class FailureLog {
                 ExperimentKey.of(experiment),
                 failure.reason(),
                 failure.isFinal(),
-                voidCause == null ? null : voidCause.description);
+                voidCause == null ? null : voidCause.description,
+                failure.untracedCalls());
         // Further failures of the same kind change no decision of another process.
         if (entry == null || (voidCause == null ? entry.unexplainedCount == 0 : !entry.needsRefutation)) {
             discoveries.publishDiscovery(run);
@@ -122,73 +119,65 @@ final class FailureLog {
     }
 
     private Entry requireRefutation(Discovery.FailedRun run) {
-        unfinishedChecks.remove(run.experiment().toExperiment());
-        Entry entry = updateEntry(run.experiment().toExperiment(), run.reason(), run.isFinal(), run.explanation());
+        closeGaps(run);
+        Entry entry = updateEntry(
+                run.experiment().toExperiment(), run.reason(), run.untracedCalls(), run.isFinal(), run.explanation());
         entry.needsRefutation = true;
         entry.hasOnlyResumeFailure = false;
         return entry;
     }
 
-    synchronized void addUnfinishedCheck(Discovery.FailedCheck check) {
-        unfinishedChecks.merge(check.experiment().toExperiment(), check.delaySeconds(), Math::max);
+    /** The rules for a logged failure replace the pending gaps of its check. One that counts also explains an equal exit. */
+    private void closeGaps(Discovery.FailedRun run) {
+        Experiment experiment = run.experiment().toExperiment();
+        if (run.explanation() != null) {
+            closeCheckGaps(experiment, "the passes that must refute a void failure");
+        } else if (experiment.faults().size() > 0) {
+            gaps.closeByFinding(
+                    opened -> opened.isPendingFor(experiment) || opened.gap().equals(createExitGap(run.reason())),
+                    run.experiment());
+        }
     }
 
-    synchronized void addRepairedCheck(Discovery.RepairedCheck check) {
-        discoveries.publishDiscovery(check);
-        repairSecondsByExperiment.merge(check.experiment().toExperiment(), check.delaySeconds(), Math::max);
+    private void closeCheckGaps(Experiment experiment, String testName) {
+        gaps.closeByTest(
+                opened -> opened.isPendingFor(experiment) && GapKind.INTERRUPTED_CHECK.isKindOf(opened.gap()),
+                testName);
     }
 
-    synchronized void addSuspicion(Discovery.Suspicion suspicion) {
-        discoveries.publishDiscovery(suspicion);
-        suspectedExperimentsById.put(suspicion.id(), suspicion.experiment().toExperiment());
-        updateEntry(suspicion.experiment().toExperiment(), suspicion.reason(), false, WatchGroup.SHARED_COPY);
+    /** Records an {@code exit} that any of several runs may have caused. It is a gap until the failure of one experiment equals it. */
+    synchronized void addUnattributedExit(Trial trial, Failure exit) {
+        if (entriesByExperiment.entrySet().stream()
+                .noneMatch(item -> item.getKey().faults().size() > 0
+                        && item.getValue().unexplainedCount > 0
+                        && item.getValue().reason.equals(exit.reason()))) {
+            gaps.openGap(trial, createExitGap(exit.reason()));
+        }
     }
 
-    synchronized void resolveSuspicions(Set<Experiment> experiments) {
-        Map.copyOf(suspectedExperimentsById).forEach((id, experiment) -> {
-            if (experiments.contains(experiment)) {
-                removeSuspicion(id);
-            }
-        });
-    }
-
-    synchronized void removeSuspicion(UUID id) {
-        discoveries.publishDiscovery(new Discovery.ResolvedSuspicion(id));
-        Optional.ofNullable(suspectedExperimentsById.remove(id)).ifPresent(resolvedExperiments::add);
-    }
-
-    /** Returns whether further runs have resolved all the unfinished checks of {@code experiment}. */
-    synchronized boolean isCheckResolved(Experiment experiment) {
-        return !hasUnfinishedCheck(experiment)
-                && (isCheckRepaired(experiment) || resolvedExperiments.contains(experiment));
-    }
-
-    /** Returns whether a check of {@code experiment} has failed, and the runs that were to explain that have not ended. */
-    synchronized boolean hasUnfinishedCheck(Experiment experiment) {
-        return suspectedExperimentsById.containsValue(experiment)
-                || (unfinishedChecks.containsKey(experiment) && !isCheckRepaired(experiment));
-    }
-
-    /** Returns whether a check of {@code experiment} has failed in another process, and one was repaired after a similar time. */
-    private boolean isCheckRepaired(Experiment experiment) {
-        Long failureSeconds = unfinishedChecks.get(experiment);
-        Long repairSeconds = repairSecondsByExperiment.get(experiment);
-        return failureSeconds != null
-                && repairSeconds != null
-                && CheckRunner.isSimilarDelay(
-                        TimeUnit.SECONDS.toNanos(failureSeconds), TimeUnit.SECONDS.toNanos(repairSeconds));
+    private static CoverageGap createExitGap(String reason) {
+        return GapKind.UNATTRIBUTED_EXIT.createGap(
+                reason,
+                reason + " after runs of several fault sets, and no set caused that alone",
+                "Correct that service, or remove 'stateless', so that each set gets new processes");
     }
 
     /** Records a failure. {@code explanation} is null unless something other than the fault set may have caused it. */
     synchronized void addFailure(Experiment experiment, Failure failure, @Nullable String explanation) {
-        updateEntry(experiment, failure.reason(), failure.isFinal(), explanation);
+        updateEntry(experiment, failure.reason(), failure.untracedCalls(), failure.isFinal(), explanation);
     }
 
-    private Entry updateEntry(Experiment experiment, String reason, boolean isFinal, @Nullable String explanation) {
+    private Entry updateEntry(
+            Experiment experiment,
+            String reason,
+            List<String> untracedCalls,
+            boolean isFinal,
+            @Nullable String explanation) {
         Entry entry = entriesByExperiment.computeIfAbsent(experiment, key -> new Entry());
         entry.passCountSinceFailure = 0;
         if (explanation == null || entry.unexplainedCount == 0) {
             entry.reason = reason;
+            entry.untracedCalls = untracedCalls;
             entry.explanation = Objects.requireNonNullElse(explanation, "");
             entry.dependsOnLateWork = !isFinal && (entry.unexplainedCount == 0 || entry.dependsOnLateWork);
         }
@@ -216,7 +205,7 @@ final class FailureLog {
 
     /** Records that the runs of {@code experiment} were judged before their work had ended. */
     synchronized void explainByLateWork(Experiment experiment) {
-        unfinishedChecks.remove(experiment);
+        closeCheckGaps(experiment, "runs that await the late work");
         Entry entry = entriesByExperiment.get(experiment);
         if (entry != null && entry.dependsOnLateWork) {
             explainFailures(experiment, "it was judged before its late work had ended", false);
@@ -224,13 +213,11 @@ final class FailureLog {
     }
 
     synchronized void explainByBackgroundCall(String callName) {
-        markFailuresVoid(
-                entry -> entry.reason.contains(RunExecutor.UNTRACED_CALL) && entry.reason.contains(callName),
-                "that call proved to be background traffic");
+        markFailuresVoid(entry -> entry.untracedCalls.contains(callName), "that call proved to be background traffic");
     }
 
     synchronized void explainByInterference() {
-        unfinishedChecks.clear();
+
         markFailuresVoid(entry -> true, "the copies of the services disturbed each other");
     }
 

@@ -63,16 +63,8 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             bed.recordAnswer();
             Experiment localExperiment = bed.getKnowledge().aliases.resolveExperiment(experiment);
             return completeEvidence(
-                    evidence, bed.discoveries.isPolled ? listGaps() : listNotices(localExperiment::equals));
+                    evidence, bed.discoveries.isPolled ? List.of() : listNotices(localExperiment::equals));
         });
-    }
-
-    /** A gap decides the verdict, so it is stored with the results. */
-    private List<String> listGaps() {
-        return Stream.concat(
-                        bed.notices.stream().filter(notice -> notice.startsWith(RunNotes.GAP_PREFIX)),
-                        bed.names.traffic.listGaps(List.of()).stream().map(gap -> RunNotes.GAP_PREFIX + gap))
-                .toList();
     }
 
     @Override
@@ -136,8 +128,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                         bed.failures.listNotices(isListed).stream(),
                         bed.notices.stream(),
                         Remarks.listGaps(bed).stream(),
-                        Remarks.describeBackgroundCalls(bed).stream(),
-                        judge.describeMissedRate().stream())
+                        Remarks.describeBackgroundCalls(bed).stream())
                 .flatMap(Function.identity())
                 .toList();
     }

@@ -138,8 +138,12 @@ final class LateWorkWatch {
                     modes.stream()
                             .flatMap(mode -> watches.apply(mode).limit(baseline.isUniform(true) ? 1 : Long.MAX_VALUE))
                             .toList());
+            if (held == null && needsRepeatedRequests(trial)) {
+                held = performWatches(
+                        trial, watches.apply(RunMode.REPEATED).limit(1).toList());
+            }
             if (held != null
-                    && held.watch().mode() == RunMode.DELAYED
+                    && held.watch().mode() != RunMode.HELD
                     && held.decision().sample().hasFailed()) {
                 bed.notices.add("[" + trial.experiment().faults()
                         + "] failed for a request that was sent once its faults had lasted for late_window_ms");
@@ -181,6 +185,21 @@ final class LateWorkWatch {
                                 .anyMatch(coverage -> !coverage.points().isEmpty()));
     }
 
+    /**
+     * Returns whether the delayed requests of {@code trial} have made other calls, so that its repeats have not tested their code. Neither
+     * {@code reset} nor a check can run between requests while the faults last, so those requests must be independent.
+     */
+    private boolean needsRepeatedRequests(Trial trial) {
+        return hasOnlyInstanceFaults(trial)
+                && !delayedRuns
+                        .getCoverage(trial.experiment())
+                        .recurringPoints()
+                        .isEmpty()
+                && bed.file.repeatCount() > 1
+                && bed.file.commands().reset() == null
+                && (bed.file.expectation().command() == null || bed.file.usesRunId());
+    }
+
     private static boolean hasOnlyInstanceFaults(Trial trial) {
         return trial.experiment().faults().faults().stream()
                 .noneMatch(fault -> fault.kind().isOnAttempt());
@@ -201,8 +220,9 @@ final class LateWorkWatch {
                 .orElse(null);
     }
 
-    /** Repeats {@code watch} until it has passed, and returns null; or until it has failed or proved flaky. */
-    private @Nullable Decision decideWatch(Watch watch) throws TargetException, IOException, InterruptedException {
+    /** Repeats {@code firstWatch} until it has passed, and returns null; or until it has failed or proved flaky. */
+    private @Nullable Decision decideWatch(Watch firstWatch) throws TargetException, IOException, InterruptedException {
+        Watch watch = firstWatch;
         Experiment experiment = watch.trial().experiment();
         Placement placement = choosePlacement(watch);
         RunClassifier classifier = new RunClassifier(Set.of());
@@ -274,6 +294,9 @@ final class LateWorkWatch {
                 Sample sample = new Sample(watch.phase(), unexplained.run(), null);
                 bed.failures.addSample(experiment, sample);
                 return new Decision(sample, INTERMITTENT_FAILURE);
+            } else if (result instanceof WatchResult.MaskedByCheck) {
+                watch = watch.deferCheck();
+                placement = new Placement(1, true, placement.isIsolated());
             } else if (result instanceof WatchResult.Deviated) {
                 voidCount += spareDeviationCount-- > 0 ? 0 : 1;
                 placement = new Placement(placement.maxGroupSize(), true, placement.isIsolated());

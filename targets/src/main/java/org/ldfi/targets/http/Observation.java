@@ -49,27 +49,82 @@ record Observation(
     /** The root's result if the run passed, and a request without faults failed after it. */
     private static final String LATER_REQUEST_FAILED = "later request failed";
 
+    /** What has failed in a run. */
+    enum FailureKind {
+        WRONG_RESPONSE,
+        CLOSED_CONNECTION,
+        TIMEOUT,
+        CHECK,
+        EXIT,
+        UNTRACED_CALL,
+        UNFINISHED_HANDLER,
+        LATER_REQUEST
+    }
+
     /**
      * Why a run is no pass.
      *
      * @param result the result of the root span, or null if the run cannot be judged
      * @param remedy what to do if a run without faults fails in this way
-     * @param responseFailure if the check command failed after a failed response: how that response failed
+     * @param untracedCalls the names of the calls of an {@link FailureKind#UNTRACED_CALL}
+     * @param laterFailure how the request of a {@link FailureKind#LATER_REQUEST} failed
+     * @param responseFailure if this followed a failed response: how that response failed
+     * @param firstReason if {@code reason} ends with that of a later check: the part before it
      */
     record Failure(
+            FailureKind kind,
             @Nullable String result,
             String reason,
             String remedy,
-            @Nullable Failure responseFailure) {
-        Failure(@Nullable String result, String reason, String remedy) {
-            this(result, reason, remedy, null);
+            List<String> untracedCalls,
+            @Nullable Failure laterFailure,
+            @Nullable Failure responseFailure,
+            @Nullable String firstReason) {
+        Failure(FailureKind kind, @Nullable String result, String reason, String remedy) {
+            this(kind, result, reason, remedy, List.of(), null, null, null);
+        }
+
+        /** Returns the failure of the calls with {@code callNames}, whose reason ends with {@code suffix}. */
+        static Failure ofUntracedCalls(List<String> callNames, String suffix, String remedy) {
+            String reason =
+                    "a call arrived without the request's trace context: " + String.join(", ", callNames) + suffix;
+            return new Failure(FailureKind.UNTRACED_CALL, null, reason, remedy, callNames, null, null, null);
+        }
+
+        /** Returns the failure of a run that a request without faults has followed with {@code later}. */
+        static Failure ofLaterRequest(Failure later) {
+            return new Failure(
+                    FailureKind.LATER_REQUEST,
+                    later.result() == null ? null : LATER_REQUEST_FAILED,
+                    "a later request without faults fails: " + later.reason(),
+                    later.remedy(),
+                    List.of(),
+                    later,
+                    null,
+                    null);
+        }
+
+        Failure withReason(String newReason) {
+            return new Failure(
+                    kind, result, newReason, remedy, untracedCalls, laterFailure, responseFailure, firstReason);
         }
 
         /** Appends the 1-based {@code stepNumber} to the reason, unless {@code stepCount} is 1. */
         Failure withStep(int stepNumber, int stepCount) {
-            return stepCount == 1
-                    ? this
-                    : new Failure(result, reason + " in step " + stepNumber + " of " + stepCount, remedy);
+            return stepCount == 1 ? this : withReason(reason + " in step " + stepNumber + " of " + stepCount);
+        }
+
+        /** Returns this failure after the failed {@code response}. With both reasons, its acceptance covers no other response. */
+        Failure withResponse(Failure response) {
+            return new Failure(
+                    kind,
+                    result,
+                    reason + " (" + response.reason() + ")",
+                    remedy,
+                    untracedCalls,
+                    laterFailure,
+                    response,
+                    null);
         }
 
         /** Returns this failure of a response together with {@code checkFailure}, if that is a violation. */
@@ -78,52 +133,53 @@ record Observation(
                 return this;
             }
             // A run that cannot be judged stays so, since its work may not have ended.
-            return result == null
-                    ? withLaterCheck(checkFailure)
-                    : new Failure(checkFailure.result(), checkFailure.reason() + " (" + reason + ")", remedy, this);
+            return result == null ? withLaterCheck(checkFailure) : checkFailure.withResponse(this);
         }
 
         /** Returns this failure with the reason of {@code checkFailure}, which replaces that of an earlier check. */
         Failure withLaterCheck(Failure checkFailure) {
-            String firstReason = reason.split(Results.LATER_CHECK_SEPARATOR, 2)[0];
+            String prefix = Objects.requireNonNullElse(firstReason, reason);
             return new Failure(
+                    kind,
                     result,
-                    firstReason + Results.LATER_CHECK_SEPARATOR + checkFailure.reason(),
+                    prefix + Results.LATER_CHECK_SEPARATOR + checkFailure.reason(),
                     remedy,
-                    responseFailure);
+                    untracedCalls,
+                    laterFailure,
+                    responseFailure,
+                    prefix);
+        }
+
+        /** Returns whether this failure is nothing but {@code other}, in its own request or in a later one. */
+        boolean isSameAs(Failure other) {
+            return reason.equals(other.reason)
+                    || (laterFailure != null && responseFailure == null && laterFailure.isSameAs(other));
         }
 
         /** Returns whether this failure ends a run or its window without the last check. */
         boolean skipsCheck() {
             return isUntraced()
                     || LATER_REQUEST_FAILED.equals(result)
-                    || reason.endsWith(RunExecutor.UNFINISHED_HANDLER);
+                    || kind == FailureKind.UNFINISHED_HANDLER
+                    || (laterFailure != null && laterFailure.skipsCheck());
         }
 
         /** Returns whether no late work can change the outcome. */
         boolean isFinal() {
-            return responseFailure != null || (result != null && !result.equals(Results.CHECK_FAILED));
+            return responseFailure != null || (result != null && kind != FailureKind.CHECK);
         }
 
         boolean isExit() {
-            return Results.PROCESS_EXITED.equals(result);
+            return kind == FailureKind.EXIT;
         }
 
         /** Returns whether no trace id links the failure to its run, so that it may be the late work of another run. */
         boolean isUntraced() {
-            return isExit() || reason.contains(RunExecutor.UNTRACED_CALL);
+            return isExit() || kind == FailureKind.UNTRACED_CALL;
         }
 
-        private boolean isClosedConnection() {
-            return responseFailure == null
-                    ? reason.startsWith(StepClient.CONNECTION_CLOSED)
-                    : responseFailure.isClosedConnection();
-        }
-
-        private boolean isTimeout() {
-            return responseFailure == null
-                    ? OutcomeCheck.NO_RESPONSE.equals(result) && !isClosedConnection()
-                    : responseFailure.isTimeout();
+        private FailureKind getResponseKind() {
+            return responseFailure == null ? kind : responseFailure.getResponseKind();
         }
     }
 
@@ -134,12 +190,7 @@ record Observation(
     /** Returns this run with the failure and the delays of {@code laterRun}, a request without faults that followed it and failed. */
     Observation withLaterFailure(Observation laterRun) {
         Failure later = Objects.requireNonNull(laterRun.failure);
-        Failure newFailure = later.isUntraced()
-                ? later
-                : new Failure(
-                        later.result() == null ? null : LATER_REQUEST_FAILED,
-                        "a later request without faults fails: " + later.reason(),
-                        later.remedy());
+        Failure newFailure = later.isUntraced() ? later : Failure.ofLaterRequest(later);
         return new Observation(
                 entry,
                 steps,
@@ -157,7 +208,7 @@ record Observation(
             return this;
         }
         String reason = MessageMasks.maskDifferences(failure.reason(), other.failure.reason());
-        return withFailure(new Failure(failure.result(), reason, failure.remedy(), failure.responseFailure()));
+        return withFailure(failure.withReason(reason));
     }
 
     /** Returns whether {@code other} had the same faults fire, and the same attempts and outcome, on any replicas. */
@@ -184,13 +235,15 @@ record Observation(
 
     /** Returns whether the client got no response within a timeout that is far longer than any stall. */
     boolean hasHung() {
-        return failure != null && failure.isTimeout() && entry.endNanos() >= MIN_HANG_TIME.toNanos();
+        return failure != null
+                && failure.getResponseKind() == FailureKind.TIMEOUT
+                && entry.endNanos() >= MIN_HANG_TIME.toNanos();
     }
 
     /** Returns whether the run has an unexplained timeout or a closed connection, which a late message can cause. */
     boolean hasDelaySymptom() {
         return slowPath != null
-                || (failure != null && failure.isClosedConnection())
+                || (failure != null && failure.getResponseKind() == FailureKind.CLOSED_CONNECTION)
                 || streamCalls().anyMatch(call -> call.result().equals(Results.CLOSED));
     }
 

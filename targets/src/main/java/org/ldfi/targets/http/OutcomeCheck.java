@@ -11,6 +11,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.Results;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.Observation.FailureKind;
 import org.ldfi.targets.http.StepClient.Response;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,7 +25,11 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
     @Nullable
     Failure checkStatus(Response response, boolean hasFaults) {
         if (response.error() != null) {
-            return new Failure(NO_RESPONSE, response.error(), REMEDY);
+            return new Failure(
+                    response.isConnectionClosed() ? FailureKind.CLOSED_CONNECTION : FailureKind.TIMEOUT,
+                    NO_RESPONSE,
+                    response.error(),
+                    REMEDY);
         }
         int status = response.status();
         boolean isAccepted = expectation.statuses().isEmpty()
@@ -34,7 +39,9 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
         boolean isToleratedError =
                 status >= 500 && expectation.statuses().stream().anyMatch(other -> other < 400);
         isAccepted = hasFaults ? isAccepted || isCleanFailure(response) : isAccepted && !isToleratedError;
-        return isAccepted ? null : new Failure(Results.FAIL, "the response has status " + status, REMEDY);
+        return isAccepted
+                ? null
+                : new Failure(FailureKind.WRONG_RESPONSE, Results.FAIL, "the response has status " + status, REMEDY);
     }
 
     /** Returns how the body of the last response fails, or null. */
@@ -45,7 +52,11 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
                         || isCleanFailure(response)
                         || new String(response.body(), StandardCharsets.UTF_8).contains(text)
                 ? null
-                : new Failure(Results.FAIL, "the response does not contain '" + text + "'", REMEDY);
+                : new Failure(
+                        FailureKind.WRONG_RESPONSE,
+                        Results.FAIL,
+                        "the response does not contain '" + text + "'",
+                        REMEDY);
     }
 
     private boolean isCleanFailure(Response response) {
@@ -78,10 +89,14 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
             String remedy = "make 'expect.command' exit with 0 for a pass and 1 for a violation";
             return switch (exitCode) {
                 case 0 -> null;
-                case 1 -> new Failure(Results.CHECK_FAILED, lastLine, REMEDY);
-                case -1 -> new Failure(null, "the check command did not finish in time", remedy);
+                case 1 -> new Failure(FailureKind.CHECK, Results.CHECK_FAILED, lastLine, REMEDY);
+                case -1 -> new Failure(FailureKind.CHECK, null, "the check command did not finish in time", remedy);
                 default ->
-                    new Failure(null, "the check command exited with code " + exitCode + ": " + lastLine, remedy);
+                    new Failure(
+                            FailureKind.CHECK,
+                            null,
+                            "the check command exited with code " + exitCode + ": " + lastLine,
+                            remedy);
             };
         } finally {
             Files.deleteIfExists(bodyFile);

@@ -349,7 +349,7 @@ final class PhaseRunner {
                     trial.deriveExperiment(FaultSet.EMPTY),
                     failure,
                     "only after earlier requests, so the system was restarted sooner");
-            if (!Objects.requireNonNull(run.failure()).reason().endsWith(failure.reason())) {
+            if (!Objects.requireNonNull(run.failure()).isSameAs(failure)) {
                 addRun(phase, run, false);
             }
             return;

@@ -69,21 +69,25 @@ final class Remarks {
         return remarks;
     }
 
-    /** Returns a remark for each kind of message that got no fault: background traffic, ignored calls and coverage gaps. */
+    /** Returns a remark for each kind of message that got no fault: background traffic and ignored calls. */
     static List<Remark> listCommandRemarks(TestBed bed) {
         Stream<String> background = bed.names.listBackgroundCommands().stream()
                 .map(name -> "the " + name + " commands that also arrive without any request got no faults");
-        return Stream.of(background, listGaps(bed).stream(), bed.names.describeUntestedCalls().stream())
+        return Stream.of(background, bed.names.describeUntestedCalls().stream())
                 .flatMap(Function.identity())
                 .map(Remarks::createRemark)
                 .toList();
     }
 
-    /** Returns a notice for each kind of message that has been seen and cannot be tested. Each prevents a pass. */
+    /** Returns a notice for each open gap, unless a campaign has logged them. */
     static List<String> listGaps(TestBed bed) {
-        return bed.names.traffic.listGaps(bed.untraced.listBackgroundCalls()).stream()
-                .map(gap -> RunNotes.GAP_PREFIX + gap)
-                .toList();
+        return bed.discoveries.hasCampaign()
+                ? List.of()
+                : bed.gaps.listOpenGaps().stream()
+                        .map(gap -> RunNotes.GAP_PREFIX
+                                + gap.message()
+                                + (gap.remedy().isEmpty() ? "" : ". " + gap.remedy()))
+                        .toList();
     }
 
     static Optional<String> describeBackgroundCalls(TestBed bed) {

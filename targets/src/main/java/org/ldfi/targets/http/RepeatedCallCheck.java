@@ -28,12 +28,12 @@ final class RepeatedCallCheck {
     void verifyCalls(Trial trial, Baseline baseline) throws TargetException, IOException, InterruptedException {
         TestBed bed = trial.bed();
         Experiment faultFree = trial.deriveExperiment(FaultSet.EMPTY);
-        if (bed.hasRareCall || bed.file.isStateless() || !isVerifiedByRequest.replace(faultFree, false, true)) {
+        if (bed.hasRareCall || !isVerifiedByRequest.replace(faultFree, false, true)) {
             return;
         }
-        bed.withLease(LeaseKind.EXCLUSIVE, lease -> {
+        bed.withLease(bed.file.isStateless() ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE, lease -> {
             CopyDriver driver = new CopyDriver(trial, baseline, lease);
-            driver.restartInstances(true);
+            driver.restartInstances(!bed.file.isStateless());
             Failure failure = null;
             while (failure == null && driver.getRequestCount() < REQUEST_COUNT) {
                 failure = driver.executeRun(FaultSet.EMPTY, RunMode.JUDGED).failure();

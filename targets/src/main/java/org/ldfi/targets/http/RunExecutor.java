@@ -23,6 +23,7 @@ import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CrashRecovery.RecoveryKey;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.Observation.FailureKind;
 import org.ldfi.targets.http.StepClient.Response;
 import org.ldfi.targets.http.proxy.CallRecord;
 import org.ldfi.targets.http.proxy.LateCall;
@@ -35,8 +36,6 @@ import tools.jackson.core.JsonPointer;
 
 /** Performs one run: it resets the system, sends the request, waits for all work to end and checks the outcome. */
 final class RunExecutor {
-    static final String UNTRACED_CALL = "a call arrived without the request's trace context: ";
-    static final String UNFINISHED_HANDLER = " had not ended at the request's timeout";
 
     private static final int MAX_LISTED_CALL_COUNT = 5;
 
@@ -89,7 +88,8 @@ final class RunExecutor {
 
         /** As {@link #JUDGED}, but its faults begin one window before its request, so that health checks notice them. */
         DELAYED,
-
+        /** As {@link #DELAYED}, but its request is repeated while the faults last. It stands for the first response that fails, and has no check. */
+        REPEATED,
         /** A request without faults that directly follows faults. It may have any status that is accepted under faults. */
         RECOVERING,
 
@@ -104,6 +104,7 @@ final class RunExecutor {
     }
 
     private record Transcript(
+            String runId,
             List<Response> responses,
             @Nullable Failure failure,
             RunRecord record,
@@ -155,12 +156,14 @@ final class RunExecutor {
                 settleTimes.pollStaleCall(registry);
                 run = registry.beginRun(
                         new RunPlan(faults, lease.isExclusive(), backgroundCommands.getCausedCounts(experiment)));
-                if (mode == RunMode.DELAYED) {
+                if (mode == RunMode.DELAYED || mode == RunMode.REPEATED) {
                     trial.awaitTime(file.timing().lateWindow());
                 }
                 transcript = sendSteps(copy, experiment, run, mode, trial.bed().clock);
                 recordBaselineCalls(trial, experiment, mode, transcript);
-                if (mode == RunMode.HELD && transcript.failure() == null) {
+                if (mode == RunMode.REPEATED) {
+                    transcript = repeatSteps(trial, copy, experiment, transcript);
+                } else if (mode == RunMode.HELD && transcript.failure() == null) {
                     holdFaults(trial, copy, run, transcript.record());
                 }
             } finally {
@@ -185,19 +188,19 @@ final class RunExecutor {
                 if (!lease.isExclusive()) {
                     throw new DisturbedRunException();
                 }
-                failure = new Failure(
-                        null,
-                        UNTRACED_CALL + staleCall + " (it had that of an earlier request)",
+                failure = Failure.ofUntracedCalls(
+                        List.of(staleCall),
+                        " (it had that of an earlier request)",
                         "pass each request's own trace context on");
             }
             // A check may allow a status only under certain faults.
             runCheck = new Check(
                     copy,
                     mode == RunMode.RECOVERING ? trial.experiment() : experiment,
-                    run.getId(),
+                    transcript.runId(),
                     transcript.getLastResponse(),
                     isFirstRequest);
-            if (needsCheck(failure, transcript, faults)) {
+            if (hasFirstCheck(trial, faults, mode) && needsCheck(failure, transcript, faults)) {
                 checkFailure = runFirstCheck(runCheck, mode);
             }
             Failure exit = checkFailure == null ? null : findUntracedFailure(lease, null, List.of());
@@ -224,10 +227,39 @@ final class RunExecutor {
         }
         if (failure == null ? !resendingInstances.isEmpty() : faults.size() == 0) {
             crashRecovery.requireRestarts(copy, failure);
-            resendingInstances.stream().map(CrashRecovery::describeGap).forEach(trial.bed().names.traffic::addGap);
+            resendingInstances.stream().map(CrashRecovery::describeGap).forEach(trial.bed().gaps::openGap);
         }
         copy.setLatestCheck(runCheck, Objects.equals(failure, transcript.failure()));
         return createObservation(transcript, faults, failure);
+    }
+
+    /** Repeats the request of {@code first} while the faults of its run last. Returns the first transcript with a failure, or the last. */
+    private Transcript repeatSteps(Trial trial, SystemCopy copy, Experiment experiment, Transcript first)
+            throws TargetException, IOException, InterruptedException {
+        // No window follows these requests, and their late work must not meet another run.
+        copy.markUnhealthy();
+        ActiveClock clock = trial.bed().clock;
+        long endNanos = clock.getNanos() + RepeatPolicy.TIME_LIMIT.toNanos();
+        Transcript transcript = first;
+        for (int count = 1;
+                count < RepeatPolicy.DETECTION_PASS_COUNT
+                        && transcript.failure() == null
+                        && endNanos - clock.getNanos() > 0;
+                count++) {
+            trial.checkCurrent();
+            Run repeat = copy.getRegistry().beginRun(new RunPlan(experiment.faults(), false));
+            try {
+                transcript = sendSteps(copy, experiment, repeat, RunMode.REPEATED, clock);
+            } finally {
+                copy.getRegistry().removeRun(repeat);
+            }
+        }
+        return transcript;
+    }
+
+    private static boolean hasFirstCheck(Trial trial, FaultSet faults, RunMode mode) {
+        return mode != RunMode.REPEATED
+                && !(trial.defersCheck() && faults.equals(trial.experiment().faults()));
     }
 
     private @Nullable Failure runFirstCheck(Check runCheck, RunMode mode)
@@ -369,7 +401,10 @@ final class RunExecutor {
             JsonPointer absentField = stepClient.saveFields(step, response);
             if (absentField != null) {
                 failure = new Failure(
-                        Results.FAIL, "the response has no JSON value at " + absentField, OutcomeCheck.REMEDY);
+                        FailureKind.WRONG_RESPONSE,
+                        Results.FAIL,
+                        "the response has no JSON value at " + absentField,
+                        OutcomeCheck.REMEDY);
                 break;
             }
         }
@@ -391,7 +426,7 @@ final class RunExecutor {
             Thread.sleep(settleTime.toMillis());
             isSettled = awaitWork(run, settleTime, workTimeout, failure == null);
         }
-        if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD) {
+        if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD && mode != RunMode.REPEATED) {
             settleTimes.addRun(run.getId(), new SettleTimes.EndedRun(experiment, settleTime, isSettled, pausedNanos));
         }
         if (!isSettled && !hasFaults && failure == null) {
@@ -402,6 +437,7 @@ final class RunExecutor {
             copiesWithFailureAfterPause.add(copy);
         }
         return new Transcript(
+                run.getId(),
                 responses,
                 failure,
                 run.getRecord(),
@@ -476,6 +512,7 @@ final class RunExecutor {
         Failure exit = processFailure == null
                 ? null
                 : new Failure(
+                        FailureKind.EXIT,
                         Results.PROCESS_EXITED,
                         processFailure.lines().findFirst().orElseThrow(),
                         "correct that service");
@@ -494,13 +531,12 @@ final class RunExecutor {
         List<String> causedCalls = untraced.findCausedCalls(copy, untracedCalls);
         return causedCalls.isEmpty()
                 ? null
-                : new Failure(
-                        null,
-                        UNTRACED_CALL
-                                + causedCalls.stream()
-                                        .sorted()
-                                        .limit(MAX_LISTED_CALL_COUNT)
-                                        .collect(Collectors.joining(", ")),
+                : Failure.ofUntracedCalls(
+                        causedCalls.stream()
+                                .sorted()
+                                .limit(MAX_LISTED_CALL_COUNT)
+                                .toList(),
+                        "",
                         "pass the W3C or B3 trace headers on, or list the path under 'ignore'");
     }
 
@@ -520,8 +556,9 @@ final class RunExecutor {
         return record.getUnfinishedPath() == null
                 ? null
                 : new Failure(
+                        FailureKind.UNFINISHED_HANDLER,
                         null,
-                        "the handler of " + record.getUnfinishedPath() + UNFINISHED_HANDLER,
+                        "the handler of " + record.getUnfinishedPath() + " had not ended at the request's timeout",
                         "raise the request's timeout_ms");
     }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Request;
 import org.ldfi.targets.build.BuildWatch;
+import org.ldfi.targets.coverage.GapWaiver;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.proxy.Protocol;
 
@@ -38,6 +39,7 @@ public record ServicesFile(
         int repeatCount,
         int warmUpCount,
         Timing timing,
+        List<GapWaiver> waivers,
         Set<String> externalServices,
         BuildWatch buildWatch) {
     /** The commands for the whole system. */
@@ -128,7 +130,11 @@ public record ServicesFile(
                 .orElseThrow();
     }
 
-    /** Returns the commands that build and start the services. */
+    /** Returns the service that receives the client's last step. */
+    Service getLastEntry() {
+        return getService(steps.get(steps.size() - 1).service());
+    }
+
     boolean isEntry(Service service) {
         return steps.stream().anyMatch(step -> step.service().equals(service.name()));
     }

@@ -24,6 +24,7 @@ import org.ldfi.meshfile.YamlTreeBuilder;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
 import org.ldfi.targets.build.BuildWatch;
+import org.ldfi.targets.coverage.GapWaiver;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.ServicesFile.Addresses;
 import org.ldfi.targets.http.ServicesFile.PortUse;
@@ -60,7 +61,7 @@ public final class ServicesReader {
 
     private ServicesFile readFile(YamlNode root, String sourceName) {
         root.checkKeys(("version services request requests expect prepare start reset stop build_id stateless"
-                        + " concurrency copies repeats warm_up_requests settle_ms late_window_ms start_timeout_ms")
+                        + " concurrency copies repeats warm_up_requests settle_ms late_window_ms start_timeout_ms waive")
                 .split(" "));
         if (!root.getValue("version").asString().equals("1")) {
             throw root.getValue("version").createError("unsupported version; this release reads version 1");
@@ -104,6 +105,7 @@ public final class ServicesReader {
                         Duration.ofMillis(root.readInteger("settle_ms", 0, MAX_TIME_MS, 50)),
                         Duration.ofMillis(root.readInteger("late_window_ms", 0, MAX_TIME_MS, 35_000)),
                         Duration.ofMillis(root.readInteger("start_timeout_ms", 1, MAX_TIME_MS, 120_000))),
+                root.readList("waive").stream().map(GapWaiver::readWaiver).toList(),
                 ConcurrentHashMap.newKeySet(),
                 new BuildWatch(startCommands, otherCommands, List.of(directory)));
         if (file.copyCount() != null && file.copyCount() > 1 && !file.hasOnlyFreePorts()) {

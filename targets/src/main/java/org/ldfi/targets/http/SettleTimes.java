@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
-import org.ldfi.model.RunNotes;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.proxy.LateCall;
 import org.ldfi.targets.http.proxy.RunRegistry;
 
@@ -36,7 +36,7 @@ final class SettleTimes {
     private final Invalidations invalidations;
     private final FailureLog failures;
     private final DiscoveryChannel discoveries;
-    private final Set<String> notices;
+    private final CoverageGaps gaps;
 
     /** The keys have no faults. */
     private final Map<Experiment, List<Extension>> extensionsByRequest = new HashMap<>();
@@ -66,13 +66,13 @@ final class SettleTimes {
             Invalidations invalidations,
             FailureLog failures,
             DiscoveryChannel discoveries,
-            Set<String> notices) {
+            CoverageGaps gaps) {
         this.timing = timing;
         this.clock = clock;
         this.invalidations = invalidations;
         this.failures = failures;
         this.discoveries = discoveries;
-        this.notices = notices;
+        this.gaps = gaps;
     }
 
     synchronized Duration getSettleTime(Experiment experiment) {
@@ -141,10 +141,12 @@ final class SettleTimes {
             if (isFaultFree) {
                 staleCallsByRegistry.put(registry, call.callName());
             }
-            notices.add(
-                    RunNotes.GAP_PREFIX + "the call " + call.callName()
-                            + " came after the late_window_ms of its request, and was rejected; raise"
-                            + " late_window_ms or, if a later request caused the call, send it with the trace context of that request");
+            gaps.openGap(
+                    GapKind.CALL_AFTER_WINDOW.createGap(
+                            call.callName(),
+                            "the call " + call.callName()
+                                    + " came after the late_window_ms of its request, and was rejected",
+                            "Raise late_window_ms or, if a later request caused the call, send it with the trace context of that request"));
         } else {
             extendSettleTime(run, call);
         }
@@ -166,10 +168,11 @@ final class SettleTimes {
         Duration time = MARGIN.plusMillis(Math.min(neededMs, timing.lateWindow().toMillis()));
         if (!run.isSettled() || time.compareTo(current) <= 0) {
             endlessCalls.add(call.callName());
-            notices.add(
-                    RunNotes.GAP_PREFIX + "the calls " + call.callName()
-                            + " go on after the timeout_ms of their request, and"
-                            + " then get no faults; raise timeout_ms or, if they are a poll, send them without the request's trace context");
+            gaps.openGap(GapKind.ENDLESS_CALLS.createGap(
+                    call.callName(),
+                    "the calls " + call.callName()
+                            + " go on after the timeout_ms of their request, and then get no faults",
+                    "Raise timeout_ms or, if they are a poll, send them without the request's trace context"));
             return;
         }
         addSettleTime(experiment, time);

@@ -1,5 +1,6 @@
 package org.ldfi.targets.http;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -10,16 +11,20 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
@@ -39,7 +44,7 @@ final class TestBed implements AutoCloseable {
 
     final DiscoveryChannel discoveries = new DiscoveryChannel();
     final Invalidations invalidations = new Invalidations(discoveries);
-    final FailureLog failures = new FailureLog(discoveries);
+    final FailureLog failures;
     final UntracedCalls untraced;
     final BackgroundCommands backgroundCommands = new BackgroundCommands(names);
     final FirstStartCalls firstStartCalls;
@@ -69,8 +74,13 @@ final class TestBed implements AutoCloseable {
     volatile boolean hasRareCall;
 
     private final Set<String> occasionalInstances = ConcurrentHashMap.newKeySet();
+    /** Late calls also reach a process that has no experiment. */
+    private final ScheduledExecutorService gapTimer =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("coverage-gaps", true));
+
     private Knowledge knowledge = new Knowledge(0);
     private boolean hasAnswered;
+    private List<CoverageGap> trafficGaps = List.of();
 
     /** Work on one copy of the system. */
     interface LeasedWork<T> {
@@ -82,24 +92,38 @@ final class TestBed implements AutoCloseable {
         private static final long serialVersionUID = 1L;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The trials make the same call, and report its failure.
     TestBed(ServicesFile file) {
         HttpClient client = StepClient.createHttpClient();
         this.file = file;
+        this.gaps = new CoverageGaps(discoveries, file.waivers());
+        this.failures = new FailureLog(discoveries, gaps);
         this.exclusiveAccess = new ExclusiveAccess(this, file);
         this.untraced = new UntracedCalls(
-                invalidations, failures, discoveries, notices, file.timing().lateWindow());
-        this.settleTimes = new SettleTimes(file.timing(), clock, invalidations, failures, discoveries, notices);
+                invalidations,
+                failures,
+                discoveries,
+                notices,
+                gaps,
+                file.timing().lateWindow());
+        this.settleTimes = new SettleTimes(file.timing(), clock, invalidations, failures, discoveries, gaps);
 
         this.pool = new CopyPool(file, names, client, exclusiveAccess.getRevocationFile());
         this.executor = new RunExecutor(file, client, settleTimes, untraced, backgroundCommands);
         this.firstStartCalls = new FirstStartCalls(names, discoveries);
-        this.gaps = new CoverageGaps(this);
+        gapTimer.scheduleWithFixedDelay(this::pollGaps, 0, Trial.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Takes account of the late calls, and logs the new gaps that the proxies have shown. */
+    private void pollGaps() {
+        pool.listCopies().forEach(copy -> settleTimes.pollLateCalls(copy.getRegistry()));
+        names.traffic.listGaps(List.of()).forEach(gaps::openGap);
     }
 
     /** Returns the knowledge of the current version, after taking account of the late calls and of other processes' discoveries. */
     synchronized Knowledge getKnowledge() {
         discoveries.pollDiscoveries().forEach(this::adoptDiscovery);
-        gaps.publishGaps();
+        pollGaps();
         // The other workers must have a rule before the search that it restarts.
         names.listRules().forEach(rule -> discoveries.publishDiscovery(new Discovery.NamingRule(rule)));
         if (!discoveries.isPolled) {
@@ -115,14 +139,6 @@ final class TestBed implements AutoCloseable {
     private void adoptDiscovery(Discovery discovery) {
         if (discovery instanceof Discovery.FailedRun run) {
             failures.addFailedRun(run);
-        } else if (discovery instanceof Discovery.FailedCheck check) {
-            failures.addUnfinishedCheck(check);
-        } else if (discovery instanceof Discovery.RepairedCheck check) {
-            failures.addRepairedCheck(check);
-        } else if (discovery instanceof Discovery.Suspicion suspicion) {
-            failures.addSuspicion(suspicion);
-        } else if (discovery instanceof Discovery.ResolvedSuspicion resolved) {
-            failures.removeSuspicion(resolved.id());
         } else if (discovery instanceof Discovery.UnmatchedCalls calls) {
             firstStartCalls.adoptCalls(calls);
         } else if (discovery instanceof Discovery.ExplainedFailures explained) {
@@ -135,8 +151,10 @@ final class TestBed implements AutoCloseable {
             occasionalInstances.add(occasional.instance());
         } else if (discovery instanceof Discovery.NamingRule naming) {
             names.adoptRule(naming.rule());
-        } else if (discovery instanceof Discovery.Gap gap) {
-            gaps.adoptGap(gap);
+        } else if (discovery instanceof Discovery.OpenedGap opened) {
+            gaps.adoptGap(opened);
+        } else if (discovery instanceof Discovery.ClosedGap closed) {
+            gaps.adoptClosure(closed);
         } else if (discovery instanceof Discovery.RareCall) {
             hasRareCall = true;
             invalidations.invalidateTrials();
@@ -152,7 +170,18 @@ final class TestBed implements AutoCloseable {
     synchronized void recordAnswer() {
         getKnowledge();
         reportSharedState();
+        updateTrafficGaps();
         hasAnswered = true;
+    }
+
+    /** A longer watch of the idle system may show that it also sends what seemed to be a request's change to a poll. */
+    private void updateTrafficGaps() {
+        List<CoverageGap> earlierGaps = trafficGaps;
+        trafficGaps = names.traffic.listGaps(untraced.listBackgroundCalls());
+        trafficGaps.forEach(gaps::openGap);
+        gaps.closeByTest(
+                opened -> earlierGaps.contains(opened.gap()) && !trafficGaps.contains(opened.gap()),
+                "a longer watch of the idle system");
     }
 
     /** No caller polls on a cluster, where the log starts the search again. */
@@ -169,7 +198,7 @@ final class TestBed implements AutoCloseable {
             clearAnswers();
         } else if (reason != null && hasEarlierAnswers) {
             // Without a campaign, nothing starts again.
-            notices.add(RunNotes.GAP_PREFIX + "earlier results are invalid, because " + reason);
+            gaps.openGap(GapKind.INVALID_RESULTS.createGap("", "earlier results are invalid, because " + reason, ""));
         }
     }
 
@@ -272,11 +301,13 @@ final class TestBed implements AutoCloseable {
                     notices.add(RunNotes.UNTESTED_PREFIX + call.callName()
                             + " (only requests that followed faults made that call, so it got no faults there)");
                 } else {
-                    gaps.addGap(
+                    gaps.openGap(
                             trial,
-                            "a request without faults made the call "
-                                    + call.callName()
-                                    + ", but none that ldfi could repeat, so it got no faults. Add a step that causes it or, if it has no trace context, list it under 'ignore'");
+                            GapKind.UNREPEATABLE_CALL.createGap(
+                                    call.callName(),
+                                    "a request without faults made the call " + call.callName()
+                                            + ", but none that ldfi could repeat, so it got no faults",
+                                    "Add a step that causes it or, if it has no trace context, list it under 'ignore'"));
                 }
             }
         }
@@ -353,7 +384,7 @@ final class TestBed implements AutoCloseable {
 
     @Override
     public void close() {
-        gaps.close();
+        gapTimer.shutdownNow();
         clock.close();
         pool.close();
         exclusiveAccess.close();

@@ -9,18 +9,21 @@ import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /**
  * One attempt to answer an experiment. It ends with an {@link OutdatedRunException} as soon as the names of calls change,
- * late work shows that its runs ended too early, or further runs resolve the unfinished check that it counts as a failure. Thread-safe.
+ * or late work shows that its runs ended too early. Thread-safe.
+ *
+ * @param defersCheck whether the runs of {@code experiment} leave {@code expect.command} to the end of their window
  */
-record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settleVersion, boolean hasUnfinishedCheck) {
+record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settleVersion, boolean defersCheck) {
     static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    /** The test that closes the pending gaps of runs that a discovery has made void. */
+    static final String REPEAT_TEST_NAME = "new runs after a discovery";
 
     static Trial beginTrial(TestBed bed, Experiment experiment) {
-        return new Trial(
-                bed,
-                bed.getKnowledge(),
-                experiment,
-                bed.settleTimes.getVersion(experiment),
-                bed.failures.hasUnfinishedCheck(experiment));
+        return new Trial(bed, bed.getKnowledge(), experiment, bed.settleTimes.getVersion(experiment), false);
+    }
+
+    Trial deferCheck() {
+        return new Trial(bed, knowledge, experiment, settleVersion, true);
     }
 
     /** Returns the experiment with the same seed and request, and {@code faults}. */
@@ -30,8 +33,7 @@ record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settle
 
     boolean isCurrent() {
         return bed.getKnowledge().version == knowledge.version
-                && bed.settleTimes.getVersion(experiment) == settleVersion
-                && !(hasUnfinishedCheck && bed.failures.isCheckResolved(experiment));
+                && bed.settleTimes.getVersion(experiment) == settleVersion;
     }
 
     void checkCurrent() throws TargetException {

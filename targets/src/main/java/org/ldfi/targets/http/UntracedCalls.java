@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.ldfi.model.RunNotes;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 
 /**
@@ -51,6 +52,7 @@ final class UntracedCalls {
     private final FailureLog failures;
     private final DiscoveryChannel discoveries;
     private final Set<String> notices;
+    private final CoverageGaps gaps;
     private final Duration window;
     private Duration startTime = Duration.ZERO;
 
@@ -59,7 +61,9 @@ final class UntracedCalls {
             FailureLog failures,
             DiscoveryChannel discoveries,
             Set<String> notices,
+            CoverageGaps gaps,
             Duration window) {
+        this.gaps = gaps;
         this.invalidations = invalidations;
         this.failures = failures;
         this.discoveries = discoveries;
@@ -98,9 +102,10 @@ final class UntracedCalls {
         List<String> causedCalls = new ArrayList<>();
         for (String name : removeBackgroundCalls(names)) {
             if (reconnectionCalls.contains(name)) {
-                notices.add(
-                        RunNotes.GAP_PREFIX + "the call " + name
-                                + " follows a reconnection and has no trace context, so it got no faults. If no request depends on it, list its path under 'ignore'");
+                gaps.openGap(GapKind.RECONNECTION_CALL.createGap(
+                        name,
+                        "the call " + name + " follows a reconnection and has no trace context, so it got no faults",
+                        "If no request depends on it, list its path under 'ignore'"));
             } else {
                 causedCalls.add(name);
             }

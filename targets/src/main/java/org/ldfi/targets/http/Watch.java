@@ -8,11 +8,16 @@ import org.ldfi.targets.http.RunExecutor.RunMode;
  * A passing run that must be repeated and followed by the window for late work.
  *
  * @param passes the runs of the trial that have passed in {@code phase}
- * @param mode {@link RunMode#HELD} or {@link RunMode#DELAYED} if a window in which the faults last precedes that window
+ * @param mode {@link RunMode#HELD} or {@link RunMode#DELAYED} if a window in which the faults last precedes that window.
+ *     {@link RunMode#REPEATED} has only the first of them
  */
 record Watch(Trial trial, Baseline baseline, int phase, List<Observation> passes, RunMode mode) {
     FaultSet getFaults() {
         return trial.experiment().faults();
+    }
+
+    Watch deferCheck() {
+        return new Watch(trial.deferCheck(), baseline, phase, passes, mode);
     }
 
     /** Returns whether {@code run} has all the faults that fired in one of the passes. Callers may avoid an instance that has long been down. */

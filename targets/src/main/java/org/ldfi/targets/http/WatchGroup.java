@@ -11,12 +11,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.CheckRunner.Check;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.Observation.Failure;
@@ -29,7 +29,7 @@ import org.ldfi.targets.http.TestBed.OutdatedRunException;
  * their checks are repeated, and serves their requests without faults before a last repeat.
  */
 final class WatchGroup {
-    static final String SHARED_COPY = "other runs had shared its copy";
+    private static final String SHARED_COPY = "other runs had shared its copy";
 
     private static final Duration FIRST_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -37,7 +37,7 @@ final class WatchGroup {
     private final Lease lease;
     private final List<Watch> watches;
     private final List<WatchResult> results;
-    private final Set<Experiment> suspects;
+    private final Set<UUID> gapIds;
 
     /** The watches whose runs have passed, and have shown nothing since. */
     private final List<Member> members = new ArrayList<>();
@@ -47,9 +47,9 @@ final class WatchGroup {
 
     private record Member(int index, Watch watch, CopyDriver driver, Observation run, Check check) {}
 
-    /** {@code suspects} receives each experiment for which a {@link Discovery.Suspicion} is logged. */
-    WatchGroup(TestBed bed, Lease lease, List<Watch> watches, Set<Experiment> suspects) {
-        this.suspects = suspects;
+    /** {@code gapIds} receives the id of each pending gap that is opened. */
+    WatchGroup(TestBed bed, Lease lease, List<Watch> watches, Set<UUID> gapIds) {
+        this.gapIds = gapIds;
         this.bed = bed;
         this.lease = lease;
         this.watches = watches;
@@ -77,8 +77,17 @@ final class WatchGroup {
             // so a check that fails it without faults keeps all its repeats in the window.
             repeatChecks(bed.file.timing().lateWindow().multipliedBy(2), true);
         }
-        members.forEach(member -> results.set(member.index(), new WatchResult.Passed(member.run())));
+        boolean isMasked = members.stream().anyMatch(this::mayMaskLateCall);
+        members.forEach(member -> results.set(
+                member.index(), isMasked ? new WatchResult.MaskedByCheck() : new WatchResult.Passed(member.run())));
         return results;
+    }
+
+    private boolean mayMaskLateCall(Member member) {
+        return !member.watch().trial().defersCheck()
+                && !bed.untraced
+                        .removeBackgroundCalls(member.check().listUnattributedCalls())
+                        .isEmpty();
     }
 
     /** Returns false if the run has shown something that ends the group. */
@@ -88,7 +97,7 @@ final class WatchGroup {
         watch.trial().checkCurrent();
         CopyDriver driver = new CopyDriver(watch.trial(), watch.baseline(), lease);
         if (index == 0) {
-            driver.restartInPhase(watch.phase(), isWholeSystem);
+            driver.restartInPhase(watch.phase(), isWholeSystem || watch.mode() == RunMode.REPEATED);
             lease.copy().discardIdleMessages();
             isIsolated = driver.isIsolated();
             isAlone = watches.size() == 1 && isIsolated;
@@ -102,6 +111,10 @@ final class WatchGroup {
             }
         }
         Observation run = driver.executeRun(watch.getFaults(), watch.mode());
+        if (watch.mode() == RunMode.REPEATED) {
+            results.set(index, judgeRepeats(watch, driver, run));
+            return false;
+        }
         if (run.failure() != null
                 && watch.mode() == RunMode.DELAYED
                 && bed.file.commands().reset() != null) {
@@ -140,6 +153,24 @@ final class WatchGroup {
         return true;
     }
 
+    /** A failure of {@code run} counts unless as many requests also fail without faults, as under a rate limit. */
+    private WatchResult judgeRepeats(Watch watch, CopyDriver driver, Observation run)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Failure failure = run.failure();
+        if (failure == null) {
+            return new WatchResult.Passed(run);
+        }
+        gapIds.add(bed.gaps.openPendingGap(
+                GapKind.INTERRUPTED_WINDOW, watch.trial().experiment(), failure.reason(), 0));
+        driver.restartInPhase(watch.phase(), true);
+        Failure control = driver.executeRun(FaultSet.EMPTY, RunMode.REPEATED).failure();
+        if (control == null || !failure.isSameAs(control)) {
+            return new WatchResult.Failed(run, true, null);
+        }
+        bed.failures.addFailure(watch.trial().deriveExperiment(FaultSet.EMPTY), control, "no fault was injected");
+        return new WatchResult.Passed(watch.passes().get(0));
+    }
+
     /**
      * What {@code reset} creates may expire before a delayed request. Returns {@code failedRun} if such a request passes without faults,
      * and otherwise a run that directly follows a delayed one.
@@ -161,20 +192,35 @@ final class WatchGroup {
     }
 
     /** Ends the group, of whose watches the first {@code runCount} have run, and returns false. */
-    private boolean suspectRuns(int runCount, @Nullable Observation failedRun) {
+    private boolean suspectRuns(int runCount, @Nullable Observation failedRun) throws TargetException {
         WatchResult.Suspected suspected = new WatchResult.Suspected(
                 Math.max(2, runCount),
                 failedRun == null ? null : failedRun.failure(),
                 isIsolated && failedRun != null && !failedRun.hasStall() && !failedRun.hasDelaySymptom());
-        IntStream.range(0, runCount).forEach(index -> suspectRun(index, suspected));
+        for (int index = 0; index < runCount; index++) {
+            suspectRun(index, suspected);
+        }
         members.clear();
         return false;
     }
 
-    private void suspectRun(int index, WatchResult.Suspected suspected) {
+    private void suspectRun(int index, WatchResult.Suspected suspected) throws TargetException {
         results.set(index, suspected);
-        if (suspected.failure() != null) {
-            bed.failures.addFailure(watches.get(index).trial().experiment(), suspected.failure(), SHARED_COPY);
+        Failure failure = suspected.failure();
+        if (failure == null) {
+            return;
+        }
+        // Processes also exit, and requests fail, if a signal has stopped the services.
+        bed.pool.checkOpen();
+        Trial trial = watches.get(index).trial();
+        bed.failures.addFailure(trial.experiment(), failure, SHARED_COPY);
+        if (isAlone) {
+            return;
+        }
+        if (failure.isExit()) {
+            bed.failures.addUnattributedExit(trial, failure);
+        } else if (trial.experiment().faults().size() > 0) {
+            gapIds.add(bed.gaps.openPendingGap(GapKind.INTERRUPTED_WINDOW, trial.experiment(), failure.reason(), 0));
         }
     }
 
@@ -186,10 +232,13 @@ final class WatchGroup {
             Thread.sleep(Trial.POLL_INTERVAL.toMillis());
             Duration elapsed = Duration.ofNanos(bed.clock.getNanos() - startNanos);
             pollIdleCopy();
-            if (elapsed.compareTo(Collections.min(
-                            List.of(window, checkedTime.multipliedBy(2).plus(FIRST_CHECK_INTERVAL))))
-                    >= 0) {
-                repeatChecks(checkedTime, false);
+            boolean defersCheck = watches.get(0).trial().defersCheck();
+            Duration nextCheckTime = defersCheck
+                    ? window
+                    : Collections.min(
+                            List.of(window, checkedTime.multipliedBy(2).plus(FIRST_CHECK_INTERVAL)));
+            if (elapsed.compareTo(nextCheckTime) >= 0) {
+                repeatChecks(defersCheck ? window : checkedTime, false);
                 checkedTime = elapsed;
             }
         }
@@ -241,11 +290,7 @@ final class WatchGroup {
                 failGroup(member.run().withFailure(failure), checkedTime);
             } else if (failure != null) {
                 boolean isCausedByGroup = isIsolated || bed.file.keepsStatePerRun();
-                Experiment experiment = member.watch().trial().experiment();
-                if (isCausedByGroup && experiment.faults().size() > 0 && suspects.add(experiment)) {
-                    bed.failures.addSuspicion(new Discovery.Suspicion(
-                            UUID.randomUUID(), Discovery.ExperimentKey.of(experiment), failure.reason()));
-                }
+
                 suspectRun(member.index(), new WatchResult.Suspected(failuresByIndex.size(), failure, isCausedByGroup));
             }
         }
@@ -323,7 +368,7 @@ final class WatchGroup {
                 watch.trial(), watch.baseline(), lease, RunMode.JUDGED, awaitsReconnection, skippedRequests);
     }
 
-    private void failGroup(Observation run, @Nullable Duration checkLifetime) {
+    private void failGroup(Observation run, @Nullable Duration checkLifetime) throws TargetException {
         suspectRuns(watches.size(), run);
         if (isAlone) {
             results.set(0, new WatchResult.Failed(run, true, checkLifetime));

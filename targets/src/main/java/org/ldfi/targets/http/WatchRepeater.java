@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.ldfi.model.Experiment;
+import java.util.UUID;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
@@ -19,22 +19,23 @@ final class WatchRepeater {
     /** Returns the result of each of {@code watches}; {@code isWholeSystem} is as in {@link WatchGroup#performWatches}. */
     static List<WatchResult> performWatches(TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        Set<Experiment> suspects = new HashSet<>();
+        Set<UUID> gapIds = new HashSet<>();
         try {
-            List<WatchResult> results = repeatGroup(bed, lease, watches, isWholeSystem, suspects);
-            bed.failures.resolveSuspicions(suspects);
+            List<WatchResult> results = repeatGroup(bed, lease, watches, isWholeSystem, gapIds);
+            bed.gaps.closeByTest(
+                    opened -> gapIds.contains(opened.id()), "repeats of the shared window on a new system");
             return results;
         } catch (DisturbedRunException | OutdatedRunException e) {
-            // A discovery makes these runs void. An interruption does not, so it leaves the suspicions unresolved.
-            bed.failures.resolveSuspicions(suspects);
+            // A discovery makes these runs void. An interruption does not, so it leaves the gaps open.
+            bed.gaps.closeByTest(opened -> gapIds.contains(opened.id()), Trial.REPEAT_TEST_NAME);
             throw e;
         }
     }
 
     private static List<WatchResult> repeatGroup(
-            TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem, Set<Experiment> suspects)
+            TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem, Set<UUID> gapIds)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
-        List<WatchResult> firstResults = performGroup(bed, lease, watches, isWholeSystem, suspects);
+        List<WatchResult> firstResults = performGroup(bed, lease, watches, isWholeSystem, gapIds);
         if (firstResults.stream().noneMatch(WatchRepeater::isSuspectedOfFailure)) {
             return firstResults;
         }
@@ -42,7 +43,7 @@ final class WatchRepeater {
         for (int count = 0;
                 count < RepeatPolicy.MAJORITY_RUN_COUNT && results.stream().noneMatch(WatchRepeater::hasFailure);
                 count++) {
-            results = performGroup(bed, lease, watches, true, suspects);
+            results = performGroup(bed, lease, watches, true, gapIds);
         }
         for (int index = 0; index < watches.size(); index++) {
             if (firstResults.get(index) instanceof WatchResult.Suspected suspected
@@ -57,10 +58,10 @@ final class WatchRepeater {
 
     /** Makes all {@code watches} suspects of a failure that a resumed process may have caused, unless that cause is confirmed. */
     private static List<WatchResult> performGroup(
-            TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem, Set<Experiment> suspects)
+            TestBed bed, Lease lease, List<Watch> watches, boolean isWholeSystem, Set<UUID> gapIds)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         try {
-            return new WatchGroup(bed, lease, watches, suspects).performWatches(isWholeSystem);
+            return new WatchGroup(bed, lease, watches, gapIds).performWatches(isWholeSystem);
         } catch (DisturbedRunException e) {
             CrashRecovery.ResumeFailure resume = e.resumeFailure;
             if (resume != null) {

@@ -27,6 +27,9 @@ sealed interface WatchResult {
     /** The failure of {@code run} showed in one window of its group, and did not recur when the group was repeated. */
     record Unexplained(Observation run) implements WatchResult {}
 
+    /** Nothing failed, but a call without trace context came during only some executions of the check, and so may be late work. */
+    record MaskedByCheck() implements WatchResult {}
+
     /** The run was not like its passes. */
     record Deviated() implements WatchResult {}
 

@@ -21,7 +21,10 @@ final class Observations {
         return new Observation(
                 new Call("", "request", "front.0", null, "200", "200", 0, 0, 0, "", "", 0, calls),
                 List.of(),
-                passes ? null : new Observation.Failure(Results.FAIL, "status 500", ""),
+                passes
+                        ? null
+                        : new Observation.Failure(
+                                Observation.FailureKind.WRONG_RESPONSE, Results.FAIL, "status 500", ""),
                 firedFaults,
                 firedFaults,
                 null,

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.targets.http.Observation.Failure;
+import org.ldfi.targets.http.Observation.FailureKind;
 import org.ldfi.targets.http.RepeatPolicy.Decision;
 import org.ldfi.targets.http.RepeatPolicy.Plan;
 import org.ldfi.targets.http.RunClassifier.Sample;
@@ -146,8 +147,10 @@ class RepeatPolicyTest {
 
     @Test
     void anExitTakesPrecedenceOverACheckThatRacedWithIt() {
-        Observation check = createRun('F').withFailure(new Failure(Results.CHECK_FAILED, "connection refused", ""));
-        Observation exit = createRun('F').withFailure(new Failure(Results.PROCESS_EXITED, "exited", ""));
+        Observation check = createRun('F')
+                .withFailure(new Failure(FailureKind.CHECK, Results.CHECK_FAILED, "connection refused", ""));
+        Observation exit =
+                createRun('F').withFailure(new Failure(FailureKind.EXIT, Results.PROCESS_EXITED, "exited", ""));
 
         Sample chosen = RepeatPolicy.chooseSample(List.of(new Sample(0, check, null), new Sample(1, exit, null)))
                 .sample();
@@ -157,9 +160,13 @@ class RepeatPolicyTest {
 
     private static Observation createRun(char letter) {
         Failure failure = switch (letter) {
-            case 'C' -> new Failure(OutcomeCheck.NO_RESPONSE, StepClient.CONNECTION_CLOSED, "");
-            case 'H' -> new Failure(OutcomeCheck.NO_RESPONSE, "no response within 30000 ms", "");
-            default -> Character.isUpperCase(letter) ? new Failure(Results.FAIL, "status 500", "") : null;
+            case 'C' ->
+                new Failure(FailureKind.CLOSED_CONNECTION, OutcomeCheck.NO_RESPONSE, StepClient.CONNECTION_CLOSED, "");
+            case 'H' -> new Failure(FailureKind.TIMEOUT, OutcomeCheck.NO_RESPONSE, "no response within 30000 ms", "");
+            default ->
+                Character.isUpperCase(letter)
+                        ? new Failure(FailureKind.WRONG_RESPONSE, Results.FAIL, "status 500", "")
+                        : null;
         };
         long durationNanos = TimeUnit.SECONDS.toNanos(letter == 'H' ? 30 : 0);
         return new Observation(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -51,6 +52,8 @@ final class InstanceProxy {
 
     /** How many open calls have preceded all requests, and may yet prove to be standing. */
     final AtomicInteger undecidedCallCount = new AtomicInteger();
+    /** See {@link ProxyServer#pollUntracedCalls}. */
+    final Set<String> untracedCallNames = ConcurrentHashMap.newKeySet();
 
     final Map<String, ByteStreamFaults.Reply> repliesByPoll = new HashMap<>();
 
@@ -282,5 +285,12 @@ final class InstanceProxy {
                 connection.channel().close();
             }
         });
+    }
+
+    void recordUntracedCall(String callName) {
+        if (untracedCallNames.size() < Run.MAX_ATTEMPT_COUNT
+                && !route.naming().getTraffic().isStanding(callName)) {
+            untracedCallNames.add(callName);
+        }
     }
 }

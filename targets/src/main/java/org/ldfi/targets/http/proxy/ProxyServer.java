@@ -7,9 +7,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,16 @@ public final class ProxyServer implements AutoCloseable {
             proxy.setCrashed(false).join();
         }
         return !proxies.isEmpty();
+    }
+
+    /** Returns the names of the calls without trace context since the last poll, also if no run was active. */
+    public Set<String> pollUntracedCalls() {
+        Set<String> names = new HashSet<>();
+        for (InstanceProxy proxy : proxiesByInstance.values()) {
+            names.addAll(proxy.untracedCallNames);
+            proxy.untracedCallNames.removeAll(names);
+        }
+        return names;
     }
 
     /** Returns whether the proxies have been held up since {@code startNanos}, a value of {@link System#nanoTime}. */

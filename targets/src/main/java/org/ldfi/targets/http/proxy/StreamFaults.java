@@ -80,6 +80,7 @@ final class StreamFaults extends ConnectionFaults {
         if (callName == null) {
             return null;
         }
+        relay.instance.recordUntracedCall(callName);
         StreamFaults stream = new StreamFaults(relay, exchange, callName);
         stream.beginUntracedCall();
         return stream;

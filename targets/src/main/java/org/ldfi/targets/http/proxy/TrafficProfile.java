@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CoverageGap;
+import org.ldfi.targets.coverage.GapKind;
 
 /** What the proxies of all copies have learned about the messages that carry no trace id. Thread-safe. */
 public final class TrafficProfile {
@@ -32,7 +34,7 @@ public final class TrafficProfile {
     /** The calls that have had a successful response with an end. */
     private final Set<String> finiteCalls = ConcurrentHashMap.newKeySet();
 
-    private final Set<String> gaps = new ConcurrentSkipListSet<>();
+    private final Set<CoverageGap> gaps = new CopyOnWriteArraySet<>();
     /** Whether callers keep a call open between requests, for each call that has once stayed open. */
     private final Map<String, Boolean> isStandingByCall = new ConcurrentHashMap<>();
 
@@ -87,9 +89,9 @@ public final class TrafficProfile {
         }
     }
 
-    /** Adds a sentence that names a message which cannot be tested, and the remedy. */
-    public void addGap(String description) {
-        gaps.add(description);
+    /** Adds the gap of a message that cannot be tested. */
+    public void addGap(CoverageGap gap) {
+        gaps.add(gap);
     }
 
     /** Returns whether a system without requests keeps sending {@code content}. */
@@ -146,16 +148,20 @@ public final class TrafficProfile {
 
     /** Records that a proxy had to guess whether {@code crashedInstance} has sent or received a message. */
     void recordUnknownSender(String crashedInstance) {
-        gaps.add("after a crash of " + crashedInstance
-                + ", ldfi could not tell its messages from those of other instances, so it could not enforce the crash."
-                + " Run each instance as a process of its own, on Linux and outside containers, or leave its crashes"
-                + " out with --exclude or --fault-kinds");
+        gaps.add(GapKind.UNKNOWN_SENDER.createGap(
+                crashedInstance,
+                "after a crash of " + crashedInstance
+                        + ", ldfi could not tell its messages from those of other instances, so it could not enforce the crash",
+                "Run each instance as a process of its own, on Linux and outside containers, or leave its crashes"
+                        + " out with --exclude or --fault-kinds"));
     }
 
     /** Records that one of {@link #instancesWithoutRecovery} has sent or received a message during its crash. */
     void recordUnenforcedCrash(String crashedInstance) {
-        gaps.add("the crashed " + crashedInstance + " kept using its connections, since ldfi cannot restart it alone."
-                + " Give that service a 'start' command of its own that stays in the foreground");
+        gaps.add(GapKind.UNENFORCED_CRASH.createGap(
+                crashedInstance,
+                "the crashed " + crashedInstance + " kept using its connections, since ldfi cannot restart it alone",
+                "Give that service a 'start' command of its own that stays in the foreground"));
     }
 
     /** Marks what repeats among the {@code commands} of a system without requests, and returns the names with a new mark. */
@@ -217,20 +223,25 @@ public final class TrafficProfile {
     /** Records that the background message {@code content} got no fault in a run. An equal length proves no equal content. */
     void recordBypass(MessageContent content) {
         if (content.isOpaque() && !repeatedContents.contains(content)) {
-            gaps.add("the " + content.callName()
-                    + " messages are encrypted or of an unknown protocol, and some also arrive without any request."
-                    + " Those of the same length got no faults. Turn off that encryption or those polls for the test,"
-                    + " or add '" + content.text() + "' to the service's 'ignore'");
+            gaps.add(GapKind.OPAQUE_POLL.createGap(
+                    content.text(),
+                    "the " + content.callName()
+                            + " messages are encrypted or of an unknown protocol, and some also arrive without any request."
+                            + " Those of the same length got no faults",
+                    "Turn off that encryption or those polls for the test," + " or add '" + content.text()
+                            + "' to the service's 'ignore'"));
         }
     }
 
     /** Returns the gaps so far. {@code backgroundCalls} are the HTTP calls that runs disregard. */
-    public List<String> listGaps(List<String> backgroundCalls) {
-        Stream<String> bodyGaps = backgroundCalls.stream()
+    public List<CoverageGap> listGaps(List<String> backgroundCalls) {
+        Stream<CoverageGap> bodyGaps = backgroundCalls.stream()
                 .filter(callName -> !isStanding(callName) && bodies.hasOtherBody(callName))
-                .map(callName -> callName
-                        + " also arrives without any request, but requests change its body or its response, and it got no faults."
-                        + " Pass the trace context on to it, or list its path under 'ignore'");
+                .map(callName -> GapKind.CHANGED_POLL.createGap(
+                        callName,
+                        callName
+                                + " also arrives without any request, but requests change its body or its response, and it got no faults",
+                        "Pass the trace context on to it, or list its path under 'ignore'"));
         return Stream.concat(gaps.stream(), bodyGaps).toList();
     }
 }

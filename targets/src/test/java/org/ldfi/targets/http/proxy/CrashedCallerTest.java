@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.ldfi.model.CoverageGap;
 
 /** The proxies block the messages of a crashed instance, and no others. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -293,7 +294,7 @@ class CrashedCallerTest {
         return formatRequest("/send", Map.of("x-b3-traceid", TraceContext.toKey(context.get("x-b3-traceid"))));
     }
 
-    private List<String> listGaps() {
+    private List<CoverageGap> listGaps() {
         return fixture.traffic.listGaps(List.of());
     }
 
