@@ -42,7 +42,7 @@ final class ReplayCommand extends Subcommand {
 
     @Override
     public Integer call() throws TargetException {
-        CampaignDirectory directory = CampaignDirectory.open(path);
+        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         FindingRecord finding = Comparison.readFinding(directory, findingId);
         TargetSpec otherSpec = targetOptions.findSpec();
         TargetSpec spec = otherSpec == null ? DirectoryTarget.readSpec(directory) : otherSpec;

@@ -2,16 +2,33 @@ package org.ldfi.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
+import static org.ldfi.cli.Examples.EXAMPLE;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.Definitions;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.cluster.embedded.EmbeddedCluster;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.UnfinishedRun;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.TargetSpec;
 
 class InterruptedRunsTest {
     @TempDir
@@ -39,17 +56,58 @@ class InterruptedRunsTest {
             writer.recordRun(new UnfinishedRun(UnfinishedRun.ResultLocation.EMBEDDED_LOG));
         }
 
-        runLdfi("report", output).assertExitCode(ExitCode.INCOMPLETE);
+        runLdfi("report", output).assertExitCode(ExitCode.FINDINGS);
 
         assertThat(directory.readResult().experimentCount()).isEqualTo(5);
+    }
+
+    @Test
+    @Timeout(300)
+    void reportsShowAStoredFailureThatIsNoFindingYet() throws Exception {
+        TargetSpec spec = TargetSpec.MeshText.read(EXAMPLE);
+        Set<FaultSet> failedSets = ConcurrentHashMap.newKeySet();
+        CountDownLatch confirmationStart = new CountDownLatch(1);
+        try (TargetFactory factory = spec.createFactory();
+                Target emulator = factory.openTarget()) {
+            CampaignDefinition.Builder definition =
+                    Definitions.createDefinition("example", 1, factory.getRequests(), SearchOptions.Mode.WHOLE_RUN, 1);
+            Target target = experiment -> {
+                Evidence evidence = emulator.run(experiment);
+                if (Boolean.FALSE.equals(evidence.passed()) && !failedSets.add(experiment.faults())) {
+                    confirmationStart.countDown();
+                    throw TargetException.ofInfrastructure("the confirmation gets no answer");
+                }
+                return evidence;
+            };
+            try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(
+                            output, Manifests.createManifest(definition.build(), spec.toJson()));
+                    EmbeddedCluster cluster =
+                            EmbeddedCluster.open(output.resolve("state"), 1, pinned -> () -> target)) {
+                new CampaignClient(cluster.getClient())
+                        .submitOrResume(definition
+                                .setSubmissionKey(writer.getManifest().submissionKey())
+                                .build());
+                confirmationStart.await();
+            }
+        }
+
+        assertThat(runLdfi("report", output).assertExitCode(ExitCode.INCOMPLETE).out())
+                .contains("Unconfirmed failure: [drop-response:gateway.play@1]");
+        for (String name : List.of("summary.md", "junit.xml", "report.html")) {
+            assertThat(output.resolve(name)).content().contains("Unconfirmed failure");
+        }
     }
 
     private CampaignResult runCampaign(int maxExperiments) {
         runLdfi(
                 "run",
-                "../examples/example.yaml",
+                EXAMPLE,
                 "--max-faults",
-                2,
+                1,
+                "--search",
+                "whole-run",
+                "--workers",
+                1,
                 "--max-experiments",
                 maxExperiments,
                 "-o",

@@ -60,6 +60,13 @@ class LauncherIT {
                 .group(1)
                 .replace(",", ""));
 
+        CommandResult report = shell.runCommand("./ldfi report ldfi-output/playback-small");
+        assertThat(report.out()).contains("INCOMPLETE");
+        assertThat(shell.runCommand("./ldfi experiments ldfi-output/playback-small")
+                        .out()
+                        .lines())
+                .hasSizeGreaterThanOrEqualTo(savedCount);
+
         // With a budget that is already spent, the result holds only what the killed process saved.
         shell.runCommand(command + " --max-experiments 1");
         CampaignDirectory output = CampaignDirectory.open(directory.resolve("ldfi-output/playback-small"));

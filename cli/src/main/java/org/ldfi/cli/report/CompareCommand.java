@@ -5,6 +5,7 @@ import static org.ldfi.report.text.Formats.sanitizeText;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.cli.LocalRerunner;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.report.Report;
@@ -41,8 +42,8 @@ public final class CompareCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        CampaignDirectory baseline = CampaignDirectory.open(oldPath);
-        CampaignDirectory current = CampaignDirectory.open(newPath);
+        CampaignDirectory baseline = InterruptedRuns.openDirectory(oldPath, getErr());
+        CampaignDirectory current = InterruptedRuns.openDirectory(newPath, getErr());
         CampaignResult result = current.readResult();
         Comparison comparisonById = DirectoryTraces.useSource(
                 current,
