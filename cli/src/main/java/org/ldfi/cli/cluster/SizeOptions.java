@@ -54,6 +54,11 @@ final class SizeOptions {
     private @Nullable Integer minWorkers;
 
     @Option(
+            names = "--elastic",
+            description = "For a new cluster: each worker that gets SIGTERM lowers min_workers by one, down to half.")
+    private boolean isElastic;
+
+    @Option(
             names = "--snapshot-threshold",
             paramLabel = "BYTES",
             description = "The least growth of the log between two snapshots. Default: 67108864.")
@@ -77,6 +82,7 @@ final class SizeOptions {
                 workers,
                 1,
                 computeDefaultMinWorkers(workers),
+                isElastic,
                 ClusterConfig.DEFAULT_SNAPSHOT_THRESHOLD_BYTES));
     }
 
@@ -123,6 +129,9 @@ final class SizeOptions {
         if (hosts != null && !Addresses.parseAll(hosts, coordinators.size()).equals(config.listNodes())) {
             throw new InputException("--hosts differs from the cluster's addresses; use 'ldfi cluster replace'");
         }
+        if (isElastic && !config.elastic()) {
+            throw new InputException("--elastic is given, but the cluster was created without it");
+        }
         int workers = Objects.requireNonNullElse(workerCount, config.workerCount());
         return new ClusterConfig(
                 config.formatVersion(),
@@ -135,6 +144,7 @@ final class SizeOptions {
                 Objects.requireNonNullElse(
                         minWorkers,
                         workers == config.workerCount() ? config.minWorkers() : computeDefaultMinWorkers(workers)),
+                config.elastic(),
                 Objects.requireNonNullElse(snapshotThresholdBytes, config.snapshotThresholdBytes()));
     }
 }

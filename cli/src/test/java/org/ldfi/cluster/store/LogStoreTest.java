@@ -214,6 +214,7 @@ class LogStoreTest {
                 0,
                 1,
                 1,
+                false,
                 4096);
     }
 

@@ -18,6 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param workerCount the number of worker processes that {@code cluster up} starts
  * @param workerSlots the number of workers in each worker process
  * @param minWorkers the initial {@code min_workers}; the log holds the current value
+ * @param elastic whether the departure of a worker lowers {@code min_workers}
  * @param snapshotThresholdBytes the least growth of the log between two snapshots
  */
 public record ClusterConfig(
@@ -29,6 +30,7 @@ public record ClusterConfig(
         int workerCount,
         int workerSlots,
         int minWorkers,
+        boolean elastic,
         long snapshotThresholdBytes) {
     public static final int FORMAT_VERSION = 2;
     public static final long DEFAULT_REPLACE_AFTER_MS = 5 * 60_000;
@@ -65,12 +67,13 @@ public record ClusterConfig(
         }
     }
 
-    /** Converts a file of format version 1, which has no standbys. */
+    /** Converts a file of format version 1, which has no standbys, and adds the key that files of release 0.4.0 lack. */
     static void upgradeFormat(ObjectNode tree) {
         if (tree.path("format_version").equals(tree.numberNode(1))) {
             tree.put("format_version", FORMAT_VERSION).put("replace_after_ms", DEFAULT_REPLACE_AFTER_MS);
             tree.putArray("standbys");
         }
+        tree.putIfAbsent("elastic", tree.booleanNode(false));
     }
 
     public static void checkStandbyCount(int coordinatorCount, int standbyCount) {
@@ -174,6 +177,7 @@ public record ClusterConfig(
                 workerCount,
                 workerSlots,
                 minWorkers,
+                elastic,
                 snapshotThresholdBytes);
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.store.LogStore;
 
@@ -69,8 +70,15 @@ public final class Shutdown {
         List<NodeProcess> nodes = NodeProcess.listAll(directory).stream()
                 .filter(node -> nameFilter.test(node.name()))
                 .toList();
-        signalAndAwait(nodes, ProcessHandle::destroy);
-        signalAndAwait(nodes, ProcessHandle::destroyForcibly);
+        if (directory.readConfig().elastic()) {
+            MarkerFile.STOPPING.create(directory);
+        }
+        try {
+            signalAndAwait(nodes, ProcessHandle::destroy);
+            signalAndAwait(nodes, ProcessHandle::destroyForcibly);
+        } finally {
+            MarkerFile.STOPPING.delete(directory);
+        }
         for (NodeProcess node : nodes) {
             if (node.isRunning()) {
                 throw new IOException(node.name() + " (pid " + node.process().pid() + ") still runs after SIGKILL");

@@ -44,7 +44,8 @@ record ActiveCoordinator(
                 eventLoop,
                 chunkLoop,
                 archive,
-                CoordinatorOptions.DEFAULT.withMinWorkers(member.config().minWorkers()));
+                CoordinatorOptions.DEFAULT.withMinWorkers(
+                        member.config().minWorkers(), member.config().elastic()));
         Replica replica = new Replica(member, identity, admission, log, coordinator, leadershipListener);
         return new ActiveCoordinator(admission, replica, archive, coordinator, eventLoop, chunkLoop);
     }

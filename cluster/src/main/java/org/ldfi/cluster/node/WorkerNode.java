@@ -9,13 +9,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.ForwardingWorkerService;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.MachineIds;
 import org.ldfi.campaign.WorkerService;
+import org.ldfi.campaign.proto.LeaveReply;
+import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.worker.WorkerOptions;
 import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.LocalHost;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.config.TargetRegistry;
 import org.ldfi.cluster.embedded.LocalWorker;
 import org.ldfi.cluster.embedded.RecordingWorkerService;
@@ -98,7 +102,8 @@ public record WorkerNode(
             throws IOException, InterruptedException {
         try (RemoteCluster cluster = RemoteCluster.connect(directory, Role.WORKER)) {
             TargetRegistry registry = new TargetRegistry(directory);
-            CommandAdvertiser advertiser = new CommandAdvertiser(cluster.getWorkerService(), registry);
+            CommandAdvertiser advertiser =
+                    new CommandAdvertiser(markDepartures(cluster.getWorkerService(), stop), registry);
             WorkerService service = metrics == null ? advertiser : metrics.wrapService(advertiser);
             try (RecordingWorkerService recorder =
                             historyFile == null ? null : new RecordingWorkerService(service, historyFile);
@@ -117,6 +122,18 @@ public record WorkerNode(
                 return false;
             }
         }
+    }
+
+    /** A worker also leaves before it starts again within its process, which {@code stop} tells apart from a signal. */
+    private WorkerService markDepartures(WorkerService service, CountDownLatch stop) {
+        return new ForwardingWorkerService(service) {
+            @Override
+            public CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request) {
+                return super.leaveCluster(request.toBuilder()
+                        .setIsDeparture(stop.getCount() == 0 && !MarkerFile.STOPPING.exists(directory))
+                        .build());
+            }
+        };
     }
 
     static String findMachineId() throws IOException {

@@ -28,6 +28,7 @@ class ClusterDirectoryTest {
             2,
             1,
             2,
+            false,
             4096);
 
     private ClusterDirectory directory;

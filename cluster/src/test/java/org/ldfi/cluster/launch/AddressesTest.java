@@ -48,7 +48,7 @@ class AddressesTest {
                 .toList();
         ClusterDirectory cluster = new ClusterDirectory(Files.createDirectories(root));
         cluster.writeConfig(
-                new ClusterConfig(ClusterConfig.FORMAT_VERSION, "id", nodes, List.of(), 1000, 0, 1, 1, 4096));
+                new ClusterConfig(ClusterConfig.FORMAT_VERSION, "id", nodes, List.of(), 1000, 0, 1, 1, false, 4096));
         return cluster;
     }
 }

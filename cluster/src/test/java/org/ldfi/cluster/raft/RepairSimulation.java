@@ -88,6 +88,7 @@ final class RepairSimulation {
                 0,
                 1,
                 1,
+                false,
                 ClusterConfig.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
         this.membership = config.describeMembership();
         this.nodes = addresses.stream()

@@ -7,15 +7,17 @@ import org.ldfi.campaign.proto.Retention;
  * The settings of a coordinator.
  *
  * @param minWorkers the live workers that a verdict needs, if the log does not hold that number yet
+ * @param isElastic whether the departure of a worker lowers {@code min_workers}
  * @param heartbeatIntervalMs the longest time for which a poll is left unanswered
  * @param silenceTimeoutMs a worker that has not polled again this long after a reply loses its leases
  * @param evictionTimeoutMs a worker that has not polled for this long is removed from the membership
  * @param barrierTimeoutMs the longest time from the start of a barrier to the proposal of its verdicts
  * @param maxInlineBytes a blob that is smaller travels in the poll reply, and not as chunks
- * @param maxRunningBytes the most that all running campaigns may store; beyond it, the largest one ends
+ * @param maxRunningBytes the most that all running campaigns may hold; beyond it, the largest one ends
  */
 public record CoordinatorOptions(
         int minWorkers,
+        boolean isElastic,
         long heartbeatIntervalMs,
         long silenceTimeoutMs,
         long evictionTimeoutMs,
@@ -30,6 +32,7 @@ public record CoordinatorOptions(
 
     public static final CoordinatorOptions DEFAULT = new CoordinatorOptions(
             1,
+            false,
             1_000,
             2_000,
             8_000,
@@ -43,8 +46,13 @@ public record CoordinatorOptions(
                     .build());
 
     public CoordinatorOptions withMinWorkers(int count) {
+        return withMinWorkers(count, isElastic);
+    }
+
+    public CoordinatorOptions withMinWorkers(int count, boolean isLoweredByDepartures) {
         return new CoordinatorOptions(
                 count,
+                isLoweredByDepartures,
                 heartbeatIntervalMs,
                 silenceTimeoutMs,
                 evictionTimeoutMs,
@@ -57,6 +65,7 @@ public record CoordinatorOptions(
     public CoordinatorOptions withRetention(Retention limits) {
         return new CoordinatorOptions(
                 minWorkers,
+                isElastic,
                 heartbeatIntervalMs,
                 silenceTimeoutMs,
                 evictionTimeoutMs,
@@ -69,6 +78,7 @@ public record CoordinatorOptions(
     public CoordinatorOptions withMaxInlineBytes(int byteCount) {
         return new CoordinatorOptions(
                 minWorkers,
+                isElastic,
                 heartbeatIntervalMs,
                 silenceTimeoutMs,
                 evictionTimeoutMs,
@@ -81,6 +91,7 @@ public record CoordinatorOptions(
     public CoordinatorOptions withMaxRunningBytes(long byteCount) {
         return new CoordinatorOptions(
                 minWorkers,
+                isElastic,
                 heartbeatIntervalMs,
                 silenceTimeoutMs,
                 evictionTimeoutMs,

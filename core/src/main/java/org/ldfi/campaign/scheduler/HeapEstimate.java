@@ -11,9 +11,9 @@ final class HeapEstimate {
     /** The parsed definition, its blob, the compressed chunks of the blob, and the text of the decoded options. */
     private static final long DEFINITION_COPY_COUNT = 4;
     /** A request, its map and its entries in the indexes of the search. */
-    private static final long REQUEST_BYTES = 200;
-    /** The state and the first task that a search may create for each request under each seed. */
-    private static final long SEEDED_REQUEST_BYTES = 300;
+    private static final long REQUEST_BYTES = 480;
+    /** The references from each request under each seed to its class. */
+    private static final long SEEDED_REQUEST_BYTES = 16;
 
     private static final long ATTRIBUTE_BYTES = 8;
     private static final long STRING_BYTES = 48;

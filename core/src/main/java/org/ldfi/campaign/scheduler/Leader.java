@@ -111,7 +111,7 @@ final class Leader {
     }
 
     CompletableFuture<LeaveReply> acceptLeave(LeaveRequest request) {
-        return scheduler.acceptLeave(request.getWorker());
+        return scheduler.acceptLeave(request);
     }
 
     CompletableFuture<SubmitReply> submitCampaign(SubmitRequest request) {

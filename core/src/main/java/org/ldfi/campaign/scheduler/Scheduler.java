@@ -15,6 +15,7 @@ import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.HeldCampaign;
 import org.ldfi.campaign.proto.LeaveReply;
+import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.proto.LogPosition;
 import org.ldfi.campaign.proto.PollReply;
 import org.ldfi.campaign.proto.PollRequest;
@@ -149,9 +150,13 @@ final class Scheduler {
                 });
     }
 
-    CompletableFuture<LeaveReply> acceptLeave(WorkerIdentity worker) {
+    CompletableFuture<LeaveReply> acceptLeave(LeaveRequest request) {
+        WorkerIdentity worker = request.getWorker();
         Command.Builder command = Command.newBuilder()
-                .setWorkerChange(WorkerRecord.newBuilder().setWorker(worker).setState(WorkerState.WORKER_STATE_LEFT));
+                .setWorkerChange(WorkerRecord.newBuilder()
+                        .setWorker(worker)
+                        .setState(WorkerState.WORKER_STATE_LEFT)
+                        .setIsDeparture(request.getIsDeparture() && term.options.isElastic()));
         return proposer.proposeCommand(command).thenApply(outcome -> {
             suspendWorker(session -> session.identity.equals(worker));
             return LeaveReply.getDefaultInstance();
@@ -186,6 +191,7 @@ final class Scheduler {
         lastTickMs = nowMs;
         sessions.expireSessions();
         finishAdoption();
+        sessions.evictSilentMembersForVerdict();
         dispatcher.onTick(proposer.getQueueDelayMs());
         dispatchTasks();
         dispatcher.assignIdleSlots().forEach(this::answerPoll);

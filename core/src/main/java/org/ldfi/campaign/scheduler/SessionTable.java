@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.UnavailableException;
@@ -22,6 +23,7 @@ import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.proto.WorkerRecord;
 import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.proto.WorkerStatus;
+import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.Membership;
 import org.ldfi.solver.Task;
 import org.slf4j.Logger;
@@ -125,6 +127,49 @@ final class SessionTable {
         }
     }
 
+    /**
+     * Evicts the silent members before the eviction timeout, if a verdict waits for nothing else. Their sessions stay, and
+     * with them the leases of long solver jobs.
+     */
+    void evictSilentMembersForVerdict() {
+        long nowMs = term.getTimeMs();
+        Collection<Campaign> campaigns = term.state.getRunningCampaigns();
+        if (nowMs - listeningSinceMs <= term.options.silenceTimeoutMs()
+                || campaigns.stream().allMatch(campaign -> campaign.getUnpublishedSize() < 0)) {
+            return;
+        }
+        Map<Boolean, List<WorkerIdentity>> membersBySilence = streamMembers()
+                .collect(Collectors.partitioningBy(
+                        member -> isPollOverdue(sessionsById.get(member.getWorkerId()), nowMs)));
+        List<WorkerIdentity> liveMembers = membersBySilence.getOrDefault(false, List.of());
+        if (liveMembers.size() < term.state.getMembership().getMinWorkers()
+                || !term.log.getBlockers().isEmpty()) {
+            return;
+        }
+        for (WorkerIdentity member : membersBySilence.getOrDefault(true, List.of())) {
+            if (changingWorkerIds.contains(member.getWorkerId())
+                    || campaigns.stream().anyMatch(campaign -> needsMember(campaign, member, liveMembers))) {
+                continue;
+            }
+            Session session = sessionsById.get(member.getWorkerId());
+            if (session != null) {
+                evictionCausesById.put(
+                        member.getWorkerId(),
+                        "it has not polled for " + (nowMs - session.lastActivityMs) + " ms; a verdict waits");
+            }
+            proposeChange(member, WorkerState.WORKER_STATE_EVICTED);
+        }
+    }
+
+    /** Returns whether {@code member} may have to confirm a failure, or may hold the turn of its machine. */
+    private boolean needsMember(Campaign campaign, WorkerIdentity member, List<WorkerIdentity> liveMembers) {
+        Session session = sessionsById.get(member.getWorkerId());
+        return campaign.needsTargetChecks()
+                && (!campaign.getWitnesses().isRedundant(member, liveMembers)
+                        || (campaign.getDiscoveries().needsOneMachine()
+                                && (session == null || !session.activeTargetNames.isEmpty())));
+    }
+
     Stream<Session> streamLiveSessions() {
         return sessions.values().stream().filter(session -> session.live);
     }
@@ -152,8 +197,8 @@ final class SessionTable {
             blockers.add(Blocker.newBuilder()
                     .setReason("silent workers have not been evicted yet (" + silentIds.size() + "): "
                             + joinWorkerIds(silentIds))
-                    .setRemedy("wait until they answer or are evicted, after " + term.options.evictionTimeoutMs() / 1000
-                            + " s of silence")
+                    .setRemedy("wait until they answer or are evicted, after at most "
+                            + term.options.evictionTimeoutMs() / 1000 + " s of silence")
                     .build());
         }
         Membership membership = term.state.getMembership();
@@ -243,6 +288,11 @@ final class SessionTable {
         long silenceMs = getSilenceMs(session, nowMs);
         return silenceMs > term.options.silenceTimeoutMs()
                 && silenceMs > Math.min(term.options.evictionTimeoutMs(), session.getJobAgeMs() / 2);
+    }
+
+    private boolean isPollOverdue(@Nullable Session session, long nowMs) {
+        return session == null
+                || (!session.isWaiting() && getSilenceMs(session, nowMs) > term.options.silenceTimeoutMs());
     }
 
     private long getSilenceMs(Session session, long nowMs) {

@@ -125,7 +125,7 @@ public final class Campaign {
     /** Returns the members whose target must be checked before a verdict that is complete up to {@code size}. */
     public List<String> findUncheckedMembers(int size, Membership membership) {
         return needsTargetChecks() && size == summary.getMaxFaults()
-                ? targetChecks.findUncheckedMembers(membership)
+                ? targetChecks.findUncheckedMembers(membership, record.getCompleteSizeIndexes(size))
                 : List.of();
     }
 

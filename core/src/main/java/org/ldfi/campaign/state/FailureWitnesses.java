@@ -73,6 +73,18 @@ public final class FailureWitnesses {
                                 && !targetChecks.isUnableToRun(member.getWorkerId()));
     }
 
+    /** Returns whether every failure is confirmed as far from its witness among {@code others} as with {@code member} too. */
+    public boolean isRedundant(WorkerIdentity member, List<WorkerIdentity> others) {
+        List<WorkerIdentity> capable = others.stream()
+                .filter(other -> !targetChecks.isUnableToRun(other.getWorkerId()))
+                .toList();
+        return capable.stream().anyMatch(other -> findSeparation(other, capable.get(0)) == Separation.OTHER_MACHINE)
+                || capable.stream()
+                                .filter(other -> findSeparation(other, member) == Separation.SAME_MACHINE)
+                                .count()
+                        >= 2;
+    }
+
     /** Records a failure of {@code experiment} on {@code worker}, and returns false if another worker must repeat it. */
     boolean acceptFailure(Experiment experiment, WorkerIdentity worker, Membership membership) {
         long key = computeKey(experiment);

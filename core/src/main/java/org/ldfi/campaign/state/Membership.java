@@ -18,7 +18,11 @@ public final class Membership {
     private static final int MAX_RECORD_COUNT = 10_000;
 
     private final Map<String, WorkerRecord> recordsById = new LinkedHashMap<>();
+    /** The value that the operator has set, before departures lower it. */
     private int minWorkers;
+
+    private int departureCount;
+    private int memberCountBeforeDepartures;
     private long version;
     private int memberCount;
 
@@ -26,10 +30,13 @@ public final class Membership {
         record.getWorkersList().forEach(this::putRecord);
         minWorkers = record.getMinWorkers();
         version = record.getVersion();
+        departureCount = record.getDepartureCount();
+        memberCountBeforeDepartures = record.getMemberCountBeforeDepartures();
     }
 
+    /** Returns the members that a verdict needs. Each departure lowers it by one, down to half of the value that was set. */
     public int getMinWorkers() {
-        return minWorkers;
+        return Math.max(minWorkers - departureCount, minWorkers - minWorkers / 2);
     }
 
     /** Returns a number that changes with the members and with {@link #getMinWorkers}. */
@@ -50,10 +57,13 @@ public final class Membership {
         return recordsById.values().stream().filter(Membership::isMember).map(WorkerRecord::getWorker);
     }
 
+    /** Returns whether the last change of the worker, such as its join, was logged after {@code logIndex}. */
+    boolean hasChangedAfter(String workerId, long logIndex) {
+        return getRecord(workerId).getChangeIndex() > logIndex;
+    }
+
     public WorkerState getState(String workerId) {
-        return recordsById
-                .getOrDefault(workerId, WorkerRecord.getDefaultInstance())
-                .getState();
+        return getRecord(workerId).getState();
     }
 
     /** Returns whether the worker is a member, and has not moved to another machine since it joined. */
@@ -78,11 +88,25 @@ public final class Membership {
         }
     }
 
-    void applyWorkerChange(WorkerRecord change) {
-        WorkerState state = getState(change.getWorker().getWorkerId());
+    void applyWorkerChange(WorkerRecord change, long logIndex) {
+        WorkerRecord previous = getRecord(change.getWorker().getWorkerId());
+        WorkerState state = previous.getState();
         boolean isNew = state != change.getState() || (isMember(change) && !isMemberOnMachine(change.getWorker()));
-        if (state != WorkerState.WORKER_STATE_RETIRED && isNew && !hasLeft(change.getWorker())) {
-            putRecord(change);
+        if (state == WorkerState.WORKER_STATE_RETIRED || !isNew || hasLeft(change.getWorker())) {
+            return;
+        }
+        boolean isDeparture = change.getIsDeparture() && isMember(previous);
+        if (isDeparture && departureCount++ == 0) {
+            memberCountBeforeDepartures = memberCount;
+        }
+        putRecord(change.toBuilder()
+                .setIsDeparture(isDeparture)
+                .setChangeIndex(logIndex)
+                .build());
+        if (isMember(change)) {
+            // A worker under another name offsets a departure only if it does not replace an evicted one.
+            int remainingCount = departureCount - (previous.getIsDeparture() ? 1 : 0);
+            departureCount = Math.max(0, Math.min(remainingCount, memberCountBeforeDepartures - memberCount));
         }
     }
 
@@ -91,6 +115,7 @@ public final class Membership {
             retireWorker(request.getRetireWorkerId());
         } else if (request.getSetMinWorkers() >= 1) {
             minWorkers = request.getSetMinWorkers();
+            departureCount = 0;
             version++;
         } else {
             throw new InputException("min_workers is " + request.getSetMinWorkers() + "; expected at least 1");
@@ -101,8 +126,14 @@ public final class Membership {
         return MembershipRecord.newBuilder()
                 .setMinWorkers(minWorkers)
                 .setVersion(version)
+                .setDepartureCount(departureCount)
+                .setMemberCountBeforeDepartures(memberCountBeforeDepartures)
                 .addAllWorkers(recordsById.values())
                 .build();
+    }
+
+    private WorkerRecord getRecord(String workerId) {
+        return recordsById.getOrDefault(workerId, WorkerRecord.getDefaultInstance());
     }
 
     private void retireWorker(String workerId) {
@@ -114,7 +145,7 @@ public final class Membership {
             return;
         }
         putRecord(record.toBuilder().setState(WorkerState.WORKER_STATE_RETIRED).build());
-        if (memberCount < minWorkers) {
+        if (memberCount < getMinWorkers()) {
             minWorkers = Math.max(1, minWorkers - 1);
         }
     }

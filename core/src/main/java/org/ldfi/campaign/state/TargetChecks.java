@@ -74,13 +74,21 @@ public final class TargetChecks {
         return getCheck(workerId).getProblemCount() >= FailedAttempts.REQUIRED_FAILURE_COUNT;
     }
 
-    /** Returns the members that are not checked. The final verdict waits for them, as they may have another version. */
-    List<String> findUncheckedMembers(Membership membership) {
-        return membership
+    /**
+     * Returns the members whose check the verdict of a search awaits that has been complete since {@code completeIndex}.
+     * Once {@code min_workers} members are checked, it awaits none that joined later, since workers may keep joining.
+     */
+    List<String> findUncheckedMembers(Membership membership, long completeIndex) {
+        List<String> uncheckedIds = membership
                 .streamMembers()
                 .map(WorkerIdentity::getWorkerId)
                 .filter(id -> !isChecked(id))
                 .toList();
+        return membership.getMemberCount() - uncheckedIds.size() < membership.getMinWorkers()
+                ? uncheckedIds
+                : uncheckedIds.stream()
+                        .filter(id -> !membership.hasChangedAfter(id, completeIndex))
+                        .toList();
     }
 
     boolean isVersionChosen() {

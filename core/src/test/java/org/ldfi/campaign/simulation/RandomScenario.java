@@ -45,7 +45,7 @@ final class RandomScenario {
                 simulator,
                 simulator.drawElement(List.of(1, 3, 3, 3, 5)),
                 CoordinatorOptions.DEFAULT
-                        .withMinWorkers(1 + random.nextInt(workerCount))
+                        .withMinWorkers(1 + random.nextInt(workerCount), workerCount % 2 == 0)
                         // The blobs of these small meshes would rarely travel as chunks.
                         .withMaxInlineBytes(
                                 simulator.drawElement(List.of(0, 200, CoordinatorOptions.DEFAULT.maxInlineBytes()))));

@@ -90,13 +90,23 @@ final class SimulatedChunkPath {
         Chunk chunk = reply.getChunks(index);
         ChunkReply.Builder damaged = reply.toBuilder();
         switch (simulator.random.nextInt(4)) {
-            case 0 -> damaged.getChunksBuilder(index).setData(flipBit(chunk.getData()));
+            case 0 -> damaged.setChunks(index, flipCompressedBit(chunk));
             case 1 -> damaged.getChunksBuilder(index).setEndsItem(!chunk.getEndsItem());
             case 2 -> damaged.addChunks(index, chunk);
             // Damage before the compression, which only the digest shows.
             default -> damaged.setChunks(index, Chunks.encodeChunk(flipBit(decodeChunk(chunk)), chunk.getEndsItem()));
         }
         return damaged.build();
+    }
+
+    /** A zlib stream has padding bits, whose flip would leave {@code chunk} intact. */
+    private Chunk flipCompressedBit(Chunk chunk) {
+        Chunk flipped = chunk.toBuilder().setData(flipBit(chunk.getData())).build();
+        try {
+            return Chunks.decodeChunk(flipped).equals(decodeChunk(chunk)) ? flipCompressedBit(chunk) : flipped;
+        } catch (IOException exception) {
+            return flipped;
+        }
     }
 
     private ByteString flipBit(ByteString data) {

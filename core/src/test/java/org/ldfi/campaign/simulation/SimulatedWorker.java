@@ -113,7 +113,8 @@ final class SimulatedWorker {
 
         @Override
         public CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request) {
-            return connection.call(coordinator -> coordinator.leaveCluster(request));
+            return connection.call(coordinator -> coordinator.leaveCluster(
+                    request.toBuilder().setIsDeparture(true).build()));
         }
     }
 }

@@ -91,12 +91,26 @@ class VerdictGatingTest {
         cluster.workers.get(0).getProcess().pause(1_000_000);
         long id = cluster.submit(definition);
 
-        cluster.simulator.runFor(6_000);
-        assertThat(cluster.getStatus(id).getVerdictBlockers(0).getReason()).contains("silent", "worker-0");
+        cluster.simulator.runUntil(
+                () -> cluster.checker.getState().getMembership().getState("worker-0") != WorkerState.WORKER_STATE_LIVE
+                        || cluster.getCampaign(id).getStatus(0).getSummary().hasCompleteUpTo(),
+                cluster.options.evictionTimeoutMs());
+        assertThat(cluster.getCampaign(id).getStatus(0).getSummary().hasCompleteUpTo())
+                .isFalse();
 
         cluster.awaitEnd(id, cluster.options.evictionTimeoutMs());
         assertThat(cluster.checker.getState().getMembership().getState("worker-0"))
                 .isEqualTo(WorkerState.WORKER_STATE_EVICTED);
+    }
+
+    @Test
+    void aSilentWorkerIsNotEvictedEarlyIfTheRestAreTooFew() {
+        cluster.workers.get(0).getProcess().pause(1_000_000);
+        long id = cluster.submit(definition);
+
+        cluster.simulator.runFor(6_000);
+
+        assertThat(cluster.getStatus(id).getVerdictBlockers(0).getReason()).contains("silent", "worker-0");
     }
 
     @Test

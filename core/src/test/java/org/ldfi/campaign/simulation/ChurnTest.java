@@ -1,0 +1,116 @@
+package org.ldfi.campaign.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.Verdict;
+import org.ldfi.campaign.proto.WorkerState;
+import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.campaign.state.Membership;
+import org.ldfi.solver.SearchOptions;
+
+/** Verdicts are issued while workers fail, leave and join. */
+class ChurnTest {
+    private static final long EXPERIMENT_MS = 36_000;
+    private static final long FAULT_INTERVAL_MS = 5_000;
+
+    /** The verdict on a deployed target also waits for the control runs of the workers that had joined by then. */
+    @ParameterizedTest
+    @CsvSource({"false, 10000", "true, 46000"})
+    void aVerdictFollowsTheSearchWhileOneWorkerIsAlwaysSilent(boolean isDeployed, long maxWaitMs) {
+        SimulatedCluster cluster = SimulatedCluster.start(200, CoordinatorOptions.DEFAULT.withMinWorkers(180));
+        CampaignDefinition.Builder definition = defineCampaign(cluster).setExperimentDelayMs(EXPERIMENT_MS);
+        definition.getTargetBuilder().setIsSelfContained(!isDeployed);
+        long id = cluster.submit(definition);
+
+        long waitMs = 0;
+        for (long elapsedMs = 0; cluster.getCampaign(id).isRunning(); elapsedMs += 100) {
+            assertThat(elapsedMs).isLessThan(30 * EXPERIMENT_MS);
+            assertThat(waitMs).isLessThan(maxWaitMs);
+            if (elapsedMs % FAULT_INTERVAL_MS == 0) {
+                int index = (int) (elapsedMs / FAULT_INTERVAL_MS);
+                SimulatedProcess process = cluster.workers.get(index).getProcess();
+                if (index % 2 == 0) {
+                    process.kill();
+                } else {
+                    process.pause(100 * EXPERIMENT_MS);
+                }
+                cluster.addWorker(1);
+            }
+            waitMs += cluster.getCampaign(id).getUnpublishedSize() == 2 ? 100 : 0;
+            cluster.simulator.runFor(100);
+        }
+
+        assertThat(cluster.awaitEnd(id, 1_000).getVerdict()).isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+    }
+
+    @Test
+    void anEvictedWorkerDeliversTheResultThatItHadFinished() {
+        SimulatedCluster cluster = SimulatedCluster.start(1, CoordinatorOptions.DEFAULT);
+        SimulatedWorker worker = cluster.workers.get(0);
+        long id = cluster.submit(defineCampaign(cluster).setExperimentDelayMs(EXPERIMENT_MS));
+        cluster.simulator.runFor(1_000);
+
+        cluster.consensus.nodes.forEach(node -> cluster.network.cutLink(worker.host, node.host));
+        cluster.simulator.runFor(2 * EXPERIMENT_MS);
+        assertThat(getMembership(cluster).getState(worker.host)).isEqualTo(WorkerState.WORKER_STATE_EVICTED);
+        assertThat(cluster.getStatus(id).getSummary().getExperimentCount()).isZero();
+        cluster.network.healLinks();
+
+        cluster.simulator.runFor(EXPERIMENT_MS - 1_000);
+        assertThat(cluster.getStatus(id).getSummary().getExperimentCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 3, 6, VERDICT_BUGS_FOUND", "true, 6, 5, VERDICT_NONE", "false, 3, 9, VERDICT_NONE"})
+    void departuresLowerMinWorkersOfAnElasticClusterDownToHalf(
+            boolean isElastic, int departureCount, int expectedMinWorkers, Verdict expectedVerdict) {
+        SimulatedCluster cluster = SimulatedCluster.start(10, CoordinatorOptions.DEFAULT.withMinWorkers(9, isElastic));
+        List<SimulatedWorker> departed = cluster.workers.subList(0, departureCount);
+
+        departed.forEach(SimulatedWorker::shutdown);
+        long id = cluster.submit(defineCampaign(cluster));
+        cluster.simulator.runFor(20_000);
+
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(expectedMinWorkers);
+        assertThat(cluster.getStatus(id).getSummary().getVerdict()).isEqualTo(expectedVerdict);
+        departed.forEach(SimulatedWorker::restart);
+        cluster.simulator.runFor(2_000);
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(9);
+    }
+
+    @Test
+    void onlyAJoinThatOffsetsADepartureRaisesMinWorkers() {
+        SimulatedCluster cluster = SimulatedCluster.start(10, CoordinatorOptions.DEFAULT.withMinWorkers(9, true));
+        cluster.workers.subList(0, 3).forEach(SimulatedWorker::shutdown);
+        cluster.workers.subList(3, 5).forEach(worker -> worker.getProcess().kill());
+        cluster.simulator.runFor(20_000);
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(6);
+
+        cluster.workers.get(0).restart();
+        cluster.simulator.runFor(2_000);
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(7);
+
+        cluster.workers.get(3).restart();
+        cluster.addWorker(1);
+        cluster.simulator.runFor(2_000);
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(7);
+
+        cluster.addWorker(1);
+        cluster.simulator.runFor(2_000);
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(8);
+    }
+
+    private static CampaignDefinition.Builder defineCampaign(SimulatedCluster cluster) {
+        return cluster.defineCampaign("example", Meshes.EXAMPLE, 2, SearchOptions.Mode.GUARDED);
+    }
+
+    private static Membership getMembership(SimulatedCluster cluster) {
+        return cluster.checker.getState().getMembership();
+    }
+}

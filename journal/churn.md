@@ -1,0 +1,29 @@
+# Verdicts while workers come and go
+
+## The problem
+
+A silent worker withheld verdicts until its eviction, after 8 s. With one failure every 5 s some worker was always silent: the cluster was degraded in 93 of 93 samples.
+A fleet that shrank in an orderly way fell below `min_workers`, and needed an operator.
+
+## The design
+
+| option | outcome |
+| --- | --- |
+| A barrier that needs only `min_workers` answers | It changes promise 5. Not built. |
+| An eviction timeout of 2 s for all | A long collection would cost a solver job and, for services with shared state, give two machines the turn. Not built. |
+| **Evict after 2 s, only while a verdict waits for nothing else** | Chosen. The session outlives the membership, so leases and turns keep their timeouts. |
+
+Two first versions were wrong:
+
+- Evicting every silent worker gave three false findings in the existing tests. The only healthy machine was paused for 3 to 6.5 s, and without it a broken one confirmed its own
+  failure. A member now keeps its 8 s unless the rest span two machines, or hold two workers of its machine.
+- By reading, eviction alone does not help a deployed target: each replacement owes a control run of 36 s, and the next joins after 5 s. A worker that joins after the search is
+  complete has contributed no result, so the verdict does not wait for it once `min_workers` are checked.
+
+An elastic cluster logs the number of departures beside the `min_workers` that was set. Letting every join offset one would raise `min_workers` with each replacement of a killed worker,
+until it passed the size of the fleet. So a new name offsets a departure only when the fleet grows back towards its earlier size.
+
+## Figures
+
+`ChurnTest`: 200 simulated workers, experiments of 36 s, and one worker killed or paused and replaced every 5 s. The verdict came 2.2 s after the search's end on a mesh, and 34.9 s
+after it on a deployed target, which is the control run of the last worker that had joined.
