@@ -4,53 +4,21 @@ import ast
 import hashlib
 import importlib.util
 import json
-import os
 import sys
 import sysconfig
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
-from urllib.parse import unquote, urlsplit
 
 STANDARD_ROOTS = [
     Path(sysconfig.get_path(name, vars={"platbase": sys.base_exec_prefix})).resolve()
     for name in ("stdlib", "platstdlib")
 ]
-OPENED_PATHS: list[str] = []
-CREATED_PATHS: list[str] = []
-
-
-def record_open(event: str, arguments: tuple[Any, ...]) -> None:
-    """An audit hook. The `arguments` of the event "open" are a path or descriptor, a mode and flags."""
-    if event == "sqlite3.connect":
-        name = os.fsdecode(arguments[0])
-        name = unquote(urlsplit(name).path) if name.startswith("file:") else name
-        if name not in ("", ":memory:"):
-            record_open("open", (name, None, os.O_RDWR | os.O_CREAT))
-            with suppress(OSError):
-                if Path(name + "-wal").stat().st_size > 0:
-                    record_open("open", (name + "-wal", None, os.O_RDWR | os.O_CREAT))
-    if event not in ("open", "os.mkdir") or isinstance(arguments[0], int):
-        return
-    path = str(Path(os.fsdecode(arguments[0])).absolute())
-    if event == "os.mkdir" or arguments[2] & os.O_CREAT:
-        CREATED_PATHS.append(path)
-    if event == "open" and not arguments[2] & os.O_WRONLY:
-        OPENED_PATHS.append(path)
-
-
-sys.addaudithook(record_open)
 
 
 def write_answer(answer: dict[str, Any]) -> None:
-    """Prints `answer` with the files that were opened for reading since the previous one, except temporary ones."""
-    read_paths = set(OPENED_PATHS) - {path for path in CREATED_PATHS if not os.access(path, os.F_OK)}
-    paths = sorted(path for path in read_paths if path.isprintable() and not path.endswith(".pyc"))
-    CREATED_PATHS.clear()
-    OPENED_PATHS.clear()
-    print(json.dumps({**answer, "read_files": paths} if paths else answer), flush=True)
+    print(json.dumps(answer), flush=True)
 
 
 @dataclass(frozen=True)
@@ -118,7 +86,7 @@ def list_loaded_sources() -> Iterator[Path]:
     """Yields the files of the loaded modules outside the standard library."""
     for name, module in list(sys.modules.items()):
         path = getattr(module, "__file__", None)
-        # A machine's own start-up hooks would give each worker another version.
+        # A machine's own start-up hooks would give each worker another digest.
         is_hook = name.endswith("customize") or (name.startswith("_") and name != "__main__")
         if path and not is_hook and not is_standard(Path(path)):
             yield Path(path)
@@ -163,17 +131,16 @@ def digest_sources() -> str:
                 pending += path.rglob("*.py")
             elif path.is_file() and not is_installed(path):
                 pending += list_imported_paths(path)
-    return digest_texts(sorted(hashlib.sha256(path.read_bytes()).hexdigest() for path in visited if path.is_file()))
-
-
-def digest_texts(texts: list[str]) -> str:
-    return hashlib.sha256(json.dumps(texts).encode()).hexdigest()[:12]
+    digests = sorted(hashlib.sha256(path.read_bytes()).hexdigest() for path in visited if path.is_file())
+    return hashlib.sha256(json.dumps(digests).encode()).hexdigest()[:12]
 
 
 def identify_build(version: str | None) -> dict[str, str]:
-    """Returns the fields of an answer that identify the build. A given `version` may be a constant."""
-    digest = digest_sources()
-    return {"version": version or digest_texts([digest, *sys.argv[1:]]), "source_digest": digest}
+    """Returns the fields of an answer that identify the build.
+
+    A campaign resumes only with a `version`, which must change with all that the target reads besides its Python sources.
+    """
+    return {"source_digest": digest_sources(), **({"version": version} if version else {})}
 
 
 def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str | None = None) -> None:

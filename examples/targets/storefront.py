@@ -45,4 +45,4 @@ def serve_lookup(_context: Context) -> str:
 
 if __name__ == "__main__":
     handlers = {"client": run_client, "page": serve_page, "session": serve_lookup, "tiles": serve_lookup}
-    serve_handlers(handlers, promises=Promises())
+    serve_handlers(handlers, "storefront", promises=Promises())

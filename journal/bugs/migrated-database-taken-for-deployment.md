@@ -11,6 +11,7 @@ Found by an independent model tester.
 
 **Test.** `BuildWatchTest.aDatabaseThatOnlyTheFirstStartWritesIsOutput`.
 
-**Cost.** If such a file is deployed during the first start and again later, the second deployment is not noticed. **Open:** a named file that only runs with
+**Cost.** A database that was deployed during the first start looks the same, and at first its next deployment went unnoticed. SQLite writes in place, so a
+new inode is now a change of the build (`BuildWatchTest.aReplacedDatabaseIsADeploymentUnlessEachStartWritesIt`). A copy over the same inode still equals the target's own write. **Open:** a named file that only runs with
 faults write, as this one on the next night, still needs `touch` (`BuildWatchTest.aNamedFileThatOnlyRunsWithFaultsWriteIsOutput`). Its change looks like a
 deployment, and leaving out every database would let a changed price list into one verdict.

@@ -1,12 +1,12 @@
-# A Python target's own SQLite database restarts each resume (open)
+# A Python target's own SQLite database restarted each resume
 
 Found by an independent model tester.
 
 **How it showed.** Only runs with faults wrote `events.db`. Each resume said that it had changed, and started the search again. 0.3.0 resumed.
 
-**Cause.** The library now [reports SQLite databases](data-file-outside-the-build.md). One that exists, and that the first run does not write, is pinned as an input.
+**Cause.** The library [reported SQLite databases](data-file-outside-the-build.md). One that exists, and that the first run does not write, was pinned as an input.
 A new database in WAL mode shows it too, through its `-wal` file.
 
-**Fix.** None was tried. ldfi cannot see who has written the file. The pin stays, because without it a changed database gives a false pass; a restart only costs time.
+**Fix.** ldfi cannot see who has written the file, so read files are no longer pinned. The `version` that the user declares must cover a database that is an input.
 
-**Test.** `ChangingTargetTest.aCampaignResumesOverAnExistingDatabaseThatRunsWithFaultsWrite` is the expected failure.
+**Test.** `ChangingTargetTest.aCampaignResumesOverAnExistingDatabaseThatRunsWithFaultsWrite`.

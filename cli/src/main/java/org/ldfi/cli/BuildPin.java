@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.files.SyncedFiles;
@@ -35,7 +34,7 @@ final class BuildPin {
     private final BuildWatch watch;
     private final Content content;
 
-    /** {@code readChecksums} are those of the files that the target has read in any run so far, by their paths. */
+    /** The keys of {@code readChecksums} are files that the target has read, and that its version does not cover. Its values are unused. */
     private record Content(
             int formatVersion,
             @Nullable String targetVersion,
@@ -85,10 +84,15 @@ final class BuildPin {
                 + Formats.quotePath(writer.archiveCampaign()) + ".");
     }
 
-    /** Stores the pin beside the results of a search, before that saves any, and again before a result that has read another file. */
+    /** Stores the pin beside the results of a search, before that saves any, and again before the first result with {@code read_files}. */
     void writePin(Path stateDirectory) {
-        watch.setReadListener(checksums -> writeContent(
-                stateDirectory, new Content(FORMAT_VERSION, content.targetVersion(), content.checksums(), checksums)));
+        watch.setInputListener(path -> writeContent(
+                stateDirectory,
+                new Content(
+                        FORMAT_VERSION,
+                        content.targetVersion(),
+                        content.checksums(),
+                        path == null ? Map.of() : Map.of(path, ""))));
     }
 
     /** Returns null if {@code pinFile} is missing or malformed. */
@@ -135,31 +139,16 @@ final class BuildPin {
                     + content.targetVersion() + "'";
         }
         Map<String, String> checksums = pinned.checksums();
-        Stream<String> changedNames = Stream.concat(checksums.keySet().stream(), content.checksums().keySet().stream())
+        return Stream.concat(checksums.keySet().stream(), content.checksums().keySet().stream())
                 .filter(name ->
-                        !Objects.equals(checksums.get(name), content.checksums().get(name)));
-        Stream<String> changedPaths = pinned.readChecksums().entrySet().stream()
-                .filter(entry -> !BuildWatch.computeChecksum(entry.getKey()).equals(entry.getValue()))
-                .map(Map.Entry::getKey);
-        Set<String> pinnedPaths = pinned.readChecksums().keySet();
-        // The runs that read these files do not run again, so the next pin must keep them.
-        watch.recordReadFiles(pinnedPaths);
-        return Stream.concat(changedNames, changedPaths)
-                .findFirst()
-                .or(() -> watch.classifyUnpinnedFiles(pinnedPaths, findLastWriteMs(pinFile.resolveSibling(""))).stream()
-                        .findFirst())
+                        !Objects.equals(checksums.get(name), content.checksums().get(name)))
                 .map(name -> name + " has changed")
+                .findFirst()
+                .or(() -> Stream.concat(
+                                pinned.readChecksums().keySet().stream(),
+                                Stream.ofNullable(watch.getUnversionedInput()))
+                        .map(path -> "the target's version does not cover " + path + ", which it lists in 'read_files'")
+                        .findFirst())
                 .orElse(null);
-    }
-
-    private static long findLastWriteMs(Path stateDirectory) {
-        try (Stream<Path> paths = Files.walk(stateDirectory)) {
-            return paths.filter(Files::isRegularFile)
-                    .mapToLong(path -> path.toFile().lastModified())
-                    .max()
-                    .orElse(0);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -40,6 +40,11 @@ import org.ldfi.targets.TargetSpec;
 
 /** Copies a campaign that has ended from its coordinator to its output directory. */
 final class ResultExporter {
+    private static final ScopeLimit VERSION_LIMIT = new ScopeLimit(
+            "unversioned-inputs",
+            "",
+            "changes that the target's version or build_id does not reflect, during the campaign or before a resume");
+
     private final CampaignStatus status;
     private final CampaignSummary summary;
     private final SearchOptions options;
@@ -169,7 +174,7 @@ final class ResultExporter {
                         .map(gap -> new CampaignResult.WaivedGap(CoverageCodec.decodeGap(gap), gap.getWaiverReason()))
                         .toList(),
                 Stream.concat(
-                                listMeshLimits().stream(),
+                                listTargetLimits().stream(),
                                 coverage.getLimitsList().stream().map(CoverageCodec::decodeLimit))
                         .toList(),
                 CampaignClient.decodeFindings(status).stream()
@@ -225,11 +230,11 @@ final class ResultExporter {
                 .orElse(null);
     }
 
-    private List<ScopeLimit> listMeshLimits() {
+    private List<ScopeLimit> listTargetLimits() {
         return findMesh()
                 .map(mesh -> mesh.parseDocument()
                         .listLimits(mesh.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes()))
-                .orElse(List.of());
+                .orElse(summary.getTargetVersion().isEmpty() ? List.of() : List.of(VERSION_LIMIT));
     }
 
     private FindingRecord convertFinding(Finding finding) {

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Outcome;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
@@ -62,9 +62,8 @@ class ChangingTargetTest {
         assertResumesUntilChange("TOPOLOGY='" + file + "' " + CORRECT_COMMAND, file);
     }
 
-    @ParameterizedTest
-    @CsvSource({"None", "\"constant\""})
-    void aCampaignResumesOnlyOverAnUnchangedLazyImport(String version) throws IOException {
+    @Test
+    void aCampaignResumesOnlyOverAnUnchangedLazyImport() throws IOException {
         Path library = Files.createDirectory(directory.resolve("library"));
         Path module = Files.writeString(library.resolve("policy.py"), "1");
         Path script = Files.writeString(
@@ -77,8 +76,8 @@ class ChangingTargetTest {
                     import policy
                     context.call_instance("pay", "bank.0", 50)
                     return "pass"
-                serve_handlers({"client": run_client, "bank": lambda context: "ok"}, %s)
-                """.formatted(library, Examples.findFile("targets"), version));
+                serve_handlers({"client": run_client, "bank": lambda context: "ok"}, "constant")
+                """.formatted(library, Examples.findFile("targets")));
 
         assertResumesUntilChange("python3 -B " + script, module);
     }
@@ -94,38 +93,46 @@ class ChangingTargetTest {
                 sys.path[:0] = ["%s", "%s"]
                 import calendar
                 from ldfi_plain import serve_handlers
-                serve_handlers({"client": lambda client: client.call_instance("pay", "bank.0", 50) and "pass", "bank": lambda _: "ok"})
+                serve_handlers({"client": lambda client: client.call_instance("pay", "bank.0", 50) and "pass", "bank": lambda _: "ok"}, "constant")
                 """.formatted(library, Examples.findFile("targets")));
 
         assertResumesUntilChange("python3 -B " + script, Files.writeString(directory.resolve(name), "1"));
     }
 
-    @Test
-    void aCampaignResumesOverItsOwnCacheButNotOverAnAddedInput() throws IOException {
+    /** Each expression gives "pass" until {@code data/rule} is created, and only a run with a fault evaluates it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'refused' if (data / 'rule').exists() else 'pass'",
+                "''.join(path.read_text() for path in data.iterdir()) or 'pass'",
+                "subprocess.getoutput(f'cat {data}/rule 2>/dev/null || echo pass')"
+            })
+    void aCampaignWithoutADeclaredVersionKeepsNoPassOfEarlierData(String expression) throws IOException {
         Path dataDirectory = Files.createDirectory(directory.resolve("data"));
         Path script = Files.writeString(
-                Files.createDirectory(directory.resolve("target")).resolve("main.py"), """
+                Files.createDirectory(directory.resolve("target")).resolve("main.py"),
+                """
+                import subprocess
                 from pathlib import Path
                 from ldfi_plain import serve_handlers
 
-                cache = Path("%s", "cache")
-                if not cache.exists():
-                    cache.touch()
-                for path in cache.parent.iterdir():
-                    path.read_text()
+                data = Path("%s")
 
                 def run_client(client):
-                    client.call_instance("pay", "bank.0", 50)
-                    return "pass"
+                    return "pass" if client.call_instance("pay", "bank.0", 50) == "ok" else (%s)
 
                 serve_handlers({"client": run_client, "bank": lambda _: "ok"})
-                """.formatted(dataDirectory));
+                """.formatted(dataDirectory, expression));
+        String command = "PYTHONPATH=examples/targets python3 -B " + script;
+        runCampaign(command, "--max-experiments=2").assertExitCode(ExitCode.INCOMPLETE);
 
-        assertResumesUntilChange("PYTHONPATH=examples/targets python3 -B " + script, dataDirectory.resolve("override"));
+        Files.writeString(dataDirectory.resolve("rule"), "refused");
+
+        assertThat(runCampaign(command).assertExitCode(ExitCode.FINDINGS).err())
+                .contains("Starting the search again", "a target that reports a 'version' can resume");
     }
 
     @Test
-    @ExpectedFailure
     void aCampaignDoesNotResumeOverAnInputThatWasAddedWhileItRan() throws IOException {
         Path script = Files.writeString(
                 Files.createDirectory(directory.resolve("target")).resolve("main.py"),
@@ -152,7 +159,6 @@ class ChangingTargetTest {
     }
 
     @Test
-    @ExpectedFailure
     void aCampaignResumesOverAnExistingDatabaseThatRunsWithFaultsWrite() throws IOException {
         Path script = Files.writeString(
                 Files.createDirectory(directory.resolve("target")).resolve("main.py"),
@@ -166,7 +172,7 @@ class ChangingTargetTest {
                         database.executescript("CREATE TABLE IF NOT EXISTS failures (name TEXT)")
                     return "pass"
 
-                serve_handlers({"client": run_client, "bank": lambda _: "ok"})
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"}, "1")
                 """.formatted(Files.createFile(directory.resolve("events.db"))));
         String command = "PYTHONPATH=examples/targets python3 -B " + script;
         runCampaign(command, "--max-experiments=2");
@@ -187,33 +193,38 @@ class ChangingTargetTest {
                             cache.write("miss")
                     return "pass"
 
-                serve_handlers({"client": run_client, "bank": lambda _: "ok"})
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"}, "1")
                 """.formatted(directory.resolve("pages.cache")));
         String command = "PYTHONPATH=examples/targets python3 -B " + script;
         runCampaign(command, "--max-experiments=2").assertExitCode(ExitCode.INCOMPLETE);
 
         assertThat(runCampaign(command, "--max-experiments=3").err()).contains("Resuming");
         assertThat(runCampaign(command).assertExitCode(ExitCode.OK).err()).contains("Resuming");
+        assertThat(readResult().limits()).extracting(ScopeLimit::kind).contains("unversioned-inputs");
     }
 
     @Test
-    void aCampaignDoesNotResumeOverAChangedFileThatOnlyARunWithFaultsHasRead() throws IOException {
-        Path file = Files.writeString(directory.resolve("fallback.dat"), "1");
+    void aCampaignDoesNotResumeIfARunWithFaultsHasListedReadFiles() throws IOException {
         Path script = Files.writeString(
                 Files.createDirectory(directory.resolve("target")).resolve("main.py"), """
-                from ldfi_plain import serve_handlers
+                import ldfi_plain
+
+                fields = {}
+                write_answer = ldfi_plain.write_answer
+                ldfi_plain.write_answer = lambda answer: write_answer(answer | fields)
 
                 def run_client(client):
                     if client.call_instance("pay", "bank.0", 50) != "ok":
-                        open("%s").close()
+                        fields["read_files"] = ["/data/fallback.dat"]
                     return "pass"
 
-                serve_handlers({"client": run_client, "bank": lambda _: "ok"})
-                """.formatted(file));
+                ldfi_plain.serve_handlers({"client": run_client, "bank": lambda _: "ok"}, "constant")
+                """);
         String command = "PYTHONPATH=examples/targets python3 -B " + script;
         runCampaign(command, "--max-experiments=2").assertExitCode(ExitCode.INCOMPLETE);
 
-        assertResumesUntilChange(command, file);
+        assertThat(runCampaign(command).assertExitCode(ExitCode.OK).err())
+                .contains("Starting the search again", "does not cover /data/fallback.dat");
     }
 
     @ParameterizedTest

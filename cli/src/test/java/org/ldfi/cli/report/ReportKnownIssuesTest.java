@@ -1,6 +1,5 @@
 package org.ldfi.cli.report;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -59,29 +58,6 @@ class ReportKnownIssuesTest {
                         })
                         .close())
                 .hasMessageContaining("corrupt");
-    }
-
-    @Test
-    @ExpectedFailure
-    void campaignDoesNotResumeOverAChangedDataFileThatIsNeitherNamedNorReported() {
-        Path program = campaigns.writeFile("rules.py", """
-                import subprocess
-                from ldfi_plain import serve_handlers
-
-                def run_client(context):
-                    context.call_instance("pay", "bank.0", 50)
-                    return subprocess.check_output(["cat", __file__ + ".txt"], text=True)
-
-                serve_handlers({"client": run_client, "bank": lambda context: "ok"})
-                """);
-        String command = "PYTHONPATH=examples/targets python3 -B " + program;
-        campaigns.writeFile("rules.py.txt", "pass");
-        campaigns.run("out", "--target-command", command, "--max-experiments=1");
-
-        campaigns.writeFile("rules.py.txt", "refused");
-
-        assertThat(campaigns.run("out", "--target-command", command).path().resolve("earlier-1"))
-                .exists();
     }
 
     /** Returns a copy of an output directory of release 0.3.0. */

@@ -1,27 +1,26 @@
 package org.ldfi.targets.build;
 
-import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.BuildChangedException;
@@ -32,11 +31,14 @@ import org.ldfi.targets.external.ShellCommand;
  * Notices that a target's build changes while one factory runs it. Create it before the target's first start. Thread-safe.
  *
  * <p>A build is what the target reports of itself, and the content of every file that its commands name. If it reports no
- * version, the code near those files counts too. A file that is written before the first answer is the target's own
+ * version and no digest of its code, the code near those files counts too. A file that is written before the first answer is the target's own
  * output, such as a compiled program or a database, which each start or run may write again. A target
  * {@linkplain #confirmStart starts again} to tell that from a deployment.
  */
 public final class BuildWatch {
+    /** The name of the id with which a command reports its code. */
+    public static final String SOURCE_DIGEST = "source_digest";
+
     /** Twice the longest tick of the clock from which Linux takes modification times. */
     private static final long CLOCK_TICK_MS = 20;
 
@@ -53,9 +55,11 @@ public final class BuildWatch {
     private final Map<Path, Long> startTimesMs = new HashMap<>();
 
     private final Set<Path> rewrittenFiles = new HashSet<>();
-    private final Map<String, String> readChecksums = new TreeMap<>();
-    private final Set<String> readOutputs = new HashSet<>();
-    private Consumer<Map<String, String>> readListener = checksums -> {};
+    /** The identities of the named databases that only the first start wrote. SQLite writes in place, so a new one is a deployment. */
+    private final Map<Path, Optional<Object>> fileKeysByDatabase = new TreeMap<>();
+
+    private Consumer<@Nullable String> inputListener = path -> {};
+    private @Nullable String unversionedInput;
     private volatile int generation;
     private boolean watchesNamedFiles;
     private boolean watchesCode;
@@ -128,60 +132,23 @@ public final class BuildWatch {
         }
     }
 
-    /** Records the checksums of the inputs among {@code paths}, which the target has read. Call it before its answer is stored. */
-    public synchronized void recordReadFiles(Collection<String> paths) {
-        Map<String, String> newChecksums = paths.stream()
-                .distinct()
-                .filter(name -> !readChecksums.containsKey(name)
-                        && !readOutputs.contains(name)
-                        && NamedPaths.isPossibleInputName(name)
-                        && (!new File(name).exists() || isInput(Path.of(name))))
-                .collect(Collectors.toMap(name -> name, BuildWatch::computeChecksum));
-        if (!newChecksums.isEmpty()) {
-            Map<String, String> checksums = new TreeMap<>(readChecksums);
-            checksums.putAll(newChecksums);
-            readListener.accept(checksums);
-            readChecksums.putAll(newChecksums);
+    /** Records that the target's version does not cover the file at {@code path}. Call it before the answer that read it is stored. */
+    public synchronized void recordUnversionedInput(String path) {
+        if (unversionedInput == null) {
+            inputListener.accept(path);
+            unversionedInput = path;
         }
     }
 
-    /** Passes the checksums of all files that the target has read to {@code listener}, now and whenever it reads another. */
-    public synchronized void setReadListener(Consumer<Map<String, String>> listener) {
-        readListener = listener;
-        listener.accept(readChecksums);
+    /** Returns the path of the first {@link #recordUnversionedInput}, or null. */
+    public synchronized @Nullable String getUnversionedInput() {
+        return unversionedInput;
     }
 
-    /**
-     * Classifies the files that the target has read and that {@code pinnedPaths} lacks. Returns those that were added or changed after {@code stopTimeMs}.
-     * If there are none, all are output of the earlier runs, such as a cache, and are no longer pinned.
-     */
-    public synchronized List<String> classifyUnpinnedFiles(Set<String> pinnedPaths, long stopTimeMs) {
-        List<String> unpinnedPaths = readChecksums.keySet().stream()
-                .filter(path -> !pinnedPaths.contains(path) && new File(path).exists())
-                .toList();
-        List<String> addedPaths = unpinnedPaths.stream()
-                .filter(path -> readChangeTimeMs(Path.of(path)) > stopTimeMs)
-                .toList();
-        if (addedPaths.isEmpty()) {
-            readOutputs.addAll(unpinnedPaths);
-            readChecksums.keySet().removeAll(readOutputs);
-        }
-        return addedPaths;
-    }
-
-    /** Unlike the modification time, a copy cannot preserve the time of the last status change. */
-    private static long readChangeTimeMs(Path path) {
-        try {
-            return Math.max(
-                    ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis(),
-                    ((FileTime) Files.getAttribute(path, "unix:ctime", LinkOption.NOFOLLOW_LINKS)).toMillis());
-        } catch (IOException e) {
-            return Long.MAX_VALUE;
-        }
-    }
-
-    public static String computeChecksum(String path) {
-        return new File(path).exists() ? new FileChecksum(Path.of(path)).getValue() : "absent";
+    /** Passes {@link #getUnversionedInput} to {@code listener}, now and when it changes. */
+    public synchronized void setInputListener(Consumer<@Nullable String> listener) {
+        inputListener = listener;
+        listener.accept(unversionedInput);
     }
 
     /**
@@ -193,13 +160,19 @@ public final class BuildWatch {
      */
     public synchronized Map<String, String> checkBuild(boolean isUnversioned) {
         watchNamedFiles();
-        if (isUnversioned && !watchesCode) {
+        if (isUnversioned && !watchesCode && !idsByName.containsKey(SOURCE_DIGEST)) {
             watchCode();
         }
         watchedFiles.forEach((path, checksum) -> {
             if (change == null && !checksum.isUnchanged()) {
                 change = describeChange(path.toString())
                         + "; if the target itself writes that file, let its command touch the file first";
+            }
+        });
+        fileKeysByDatabase.forEach((path, fileKey) -> {
+            if (change == null && !fileKey.equals(readFileKey(path))) {
+                change = describeChange(path.toString())
+                        + "; if the target itself replaces that file, let its command touch the file first";
             }
         });
         if (change != null) {
@@ -234,6 +207,8 @@ public final class BuildWatch {
                 namedChecksums.put(
                         name,
                         watchedFiles.computeIfAbsent(path, FileChecksum::new).getValue());
+            } else if (rewrittenFiles.contains(path) && isDatabase(path) && !isWrittenByLatestStart(path)) {
+                fileKeysByDatabase.put(path, readFileKey(path));
             }
         });
         watchesNamedFiles = true;
@@ -261,6 +236,19 @@ public final class BuildWatch {
                 && (startTimeMs == null
                         ? modificationTimeMs <= creationTimeMs || modificationTimeMs > System.currentTimeMillis()
                         : modificationTimeMs == startTimeMs);
+    }
+
+    private boolean isWrittenByLatestStart(Path path) {
+        return !Objects.equals(startTimesMs.get(path), path.toFile().lastModified());
+    }
+
+    private static Optional<Object> readFileKey(Path path) {
+        try {
+            return Optional.ofNullable(
+                    Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+        } catch (IOException e) {
+            return Optional.empty();
+        }
     }
 
     private static boolean isDatabase(Path path) {

@@ -60,11 +60,7 @@ final class NamedPaths {
     }
 
     static boolean isPossibleInput(String name, File file) {
-        return isPossibleInputName(name) && file.exists();
-    }
-
-    static boolean isPossibleInputName(String name) {
-        return !name.endsWith(".log") && !KERNEL_PATH.matcher(name).matches();
+        return !name.endsWith(".log") && !KERNEL_PATH.matcher(name).matches() && file.exists();
     }
 
     /** A {@code cd} may be in a subshell, so a word is resolved against every earlier directory. */

@@ -11,7 +11,7 @@ import org.ldfi.model.Evidence;
  * @param offersProbes whether the target has said that it runs probes, and its evidence is plain
  * @param traces for a probe, the evidence of each traced invocation
  * @param sourceDigest what identifies the target's code beside its version, if it reports that
- * @param readFiles the absolute paths of the files that the target has read since its previous answer
+ * @param readFiles files that the target has read, and that its version does not cover
  */
 public record Answer(
         long id,

@@ -98,9 +98,9 @@ public final class ExternalTarget implements Target {
             answer = askProcess(question);
         }
         if (answer.sourceDigest() != null) {
-            buildWatch.recordId("source_digest", answer.sourceDigest());
+            buildWatch.recordId(BuildWatch.SOURCE_DIGEST, answer.sourceDigest());
         }
-        buildWatch.recordReadFiles(answer.readFiles());
+        answer.readFiles().stream().findFirst().ifPresent(buildWatch::recordUnversionedInput);
         return answer;
     }
 

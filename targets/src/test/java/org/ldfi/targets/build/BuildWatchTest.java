@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -189,66 +189,24 @@ class BuildWatchTest {
         }
     }
 
-    @Test
-    void anAbsentFileThatTheTargetTriedToReadIsPinned() {
-        String path = directory.resolve("optional.txt").toString();
-        BuildWatch watch = createWatch("run");
-
-        watch.recordReadFiles(List.of(path));
-
-        watch.setReadListener(checksums -> assertThat(checksums).containsKey(path));
-    }
-
-    @Test
-    void aNewLinkToAnOldFileIsAnAddedInput() throws IOException {
-        Path link = Files.createSymbolicLink(directory.resolve("override"), Path.of("/bin/sh"));
-        BuildWatch watch = createWatch("run");
-        watch.recordReadFiles(List.of(link.toString()));
-        long stopTimeMs = ((FileTime) Files.getAttribute(link, "unix:ctime")).toMillis();
-
-        assertThat(watch.classifyUnpinnedFiles(Set.of(), stopTimeMs)).containsExactly(link.toString());
-    }
-
-    @Test
-    void anAbsentLogIsNotPinned() {
-        BuildWatch watch = createWatch("run");
-
-        watch.recordReadFiles(List.of(directory.resolve("errors.log").toString()));
-
-        watch.setReadListener(checksums -> assertThat(checksums).isEmpty());
-    }
-
-    @Test
-    void thePythonLibraryReportsNoTemporaryFile() throws Exception {
-        Path optionalFile = directory.resolve("optional.txt");
-        ProcessBuilder builder = new ProcessBuilder("python3", "-B", "-c", """
-                import contextlib, sys, tempfile, ldfi_target
-                with tempfile.TemporaryDirectory() as name, contextlib.suppress(FileNotFoundError):
-                    open(name + "/state", "a+").close()
-                    open(sys.argv[1])
-                ldfi_target.write_answer({})
-                """, optionalFile.toString());
-        builder.environment().put("PYTHONPATH", "examples/targets");
-
-        assertThat(builder.redirectErrorStream(true).start().inputReader().lines())
-                .containsExactly("{\"read_files\": [\"" + optionalFile + "\"]}");
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"%s", "file:%s?mode=ro"})
-    void thePythonLibraryReportsADatabaseFile(String databaseName) throws Exception {
-        Path file = Files.createFile(directory.resolve("settings.db"));
-        Path writeAheadLog = writeOldFile("settings.db-wal");
-        ProcessBuilder builder = new ProcessBuilder("python3", "-B", "-c", """
-                import sqlite3, sys, ldfi_target
-                for name in (":memory:", "", sys.argv[1]):
-                    sqlite3.connect(name, uri=True).close()
-                ldfi_target.write_answer({})
-                """, databaseName.formatted(file));
-        builder.environment().put("PYTHONPATH", "examples/targets");
+    @ValueSource(booleans = {false, true})
+    void aReplacedDatabaseIsADeploymentUnlessEachStartWritesIt(boolean isWrittenByEachStart) throws IOException {
+        Path file = Files.writeString(directory.resolve("prices.db"), "SQLite format 3\0old");
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        BuildWatch watch = createWatch("run prices.db");
+        int generation = watch.beginStart();
+        Files.writeString(file, "SQLite format 3\0first deployment");
+        watch.confirmStart(generation);
+        if (isWrittenByEachStart) {
+            Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+        }
+        assertThat(watch.confirmStart(watch.beginStart())).isTrue();
 
-        assertThat(builder.redirectErrorStream(true).start().inputReader().lines())
-                .containsExactly("{\"read_files\": [\"" + file + "\", \"" + writeAheadLog + "\"]}");
+        Path newFile = Files.writeString(directory.resolve("new.db"), "SQLite format 3\0second deployment");
+        Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
+
+        assertThat(hasChanged(watch)).isEqualTo(!isWrittenByEachStart);
     }
 
     private BuildWatch createWatch(String command) {
