@@ -16,5 +16,14 @@ fault sets had changed. `MaskedNames` now gives the earlier causes and sets the 
 
 **Cost.** Such fault ids change, and finding ids unless the value has a digit.
 
-**Open.** A digest has no key, since every worker and replay must give the same name and they share no secret. So it confirms a guess of a short or weak
-value. `CallNamesIT.theNameOfACallDoesNotConfirmAGuessOfItsCredential` is expected to fail.
+**Later: the digest confirmed guesses.** It had no key, so `cvv=123` took 1,000 tries. Every worker, baseline and replay must give the same name.
+
+| option | judgement |
+| --- | --- |
+| A generated key for each user or cluster | A new CI machine would rename the faults every night. |
+| A slow or a shorter digest | 1,000 tries stay cheap, and 8 bits of a CVV are most of it. |
+| A common mask for all credentials | That is this bug. |
+| The mask `_` for guessable values | Built first. `StoredCredentialsIT` failed: a stored finding on a password lost its acceptance. |
+| A constant digest for passwords, card numbers and CVVs, and an HMAC if `LDFI_DIGEST_KEY` is set | Chosen. Those values are guessable by nature, and rarely tell two calls apart. |
+
+Without a key, a short token, and a short value in the digest of a body or header, stay guessable. Tests: `CredentialDigestsTest` and `CallNamesIT.theNameOfACallDoesNotConfirmAGuessOfItsCredential`.

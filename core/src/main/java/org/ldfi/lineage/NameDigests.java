@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,17 +18,33 @@ public record NameDigests(Set<String> digests) {
     private static final Pattern DIGEST = Pattern.compile(PREFIX + "[0-9a-j]{10}");
     private static final Pattern SEGMENT = Pattern.compile("[\\w=%-]+");
 
+    /** Captures the name of a credential that has few possible values, and then its digests or its plain value. */
+    private static final Pattern GUESSABLE_VALUE = Pattern.compile(
+            "((?i:passw(?:or)?d|card[-_]?number|cvv)2?(?:[\\]_\"':= ]|%(?:25)?\\p{XDigit}{2}){1,8}?)((?:[./?]*+"
+                    + DIGEST + ")++|(?<==)\\p{Alnum}[\\w%-]*+)");
+
+    private static final String CONSTANT_WITH_DIGITS = PREFIX + "0000000000";
+    private static final String CONSTANT_WITHOUT_DIGITS = PREFIX + "aaaaaaaaaa";
+
     public static NameDigests collectDigests(Stream<String> texts) {
         return new NameDigests(texts.flatMap(text -> DIGEST.matcher(text).results())
                 .map(MatchResult::group)
                 .collect(Collectors.toSet()));
     }
 
-    /** A finding's id leaves out the values that have digits, so the digest has digits only if {@code value} has. */
+    /** Returns the unkeyed digest of {@code value}. */
     public static String computeDigest(String value) {
-        long hash =
-                UUID.nameUUIDFromBytes(value.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits()
-                        >>> Integer.SIZE;
+        return computeDigest(value, UnaryOperator.identity());
+    }
+
+    /**
+     * Digests what {@code keyFunction} returns for the bytes of {@code value}. A finding's id leaves out the values that have digits, so
+     * the digest has digits only if {@code value} has.
+     */
+    public static String computeDigest(String value, UnaryOperator<byte[]> keyFunction) {
+        long hash = UUID.nameUUIDFromBytes(keyFunction.apply(value.getBytes(StandardCharsets.UTF_8)))
+                        .getMostSignificantBits()
+                >>> Integer.SIZE;
         String digits = String.format(Locale.ROOT, "%010d", hash);
         return PREFIX
                 + (value.chars().anyMatch(Character::isDigit)
@@ -37,11 +54,24 @@ public record NameDigests(Set<String> digests) {
                                 .collect(Collectors.joining()));
     }
 
+    /** Gives each segment of a password, card number or CVV in {@code text} a constant digest, since an unkeyed one would confirm a guess. */
+    public static String hideGuessableValues(String text) {
+        return GUESSABLE_VALUE
+                .matcher(text)
+                .replaceAll(match -> "$1"
+                        + SEGMENT.matcher(match.group(2))
+                                .replaceAll(segment -> segment.group().chars().anyMatch(Character::isDigit)
+                                        ? CONSTANT_WITH_DIGITS
+                                        : CONSTANT_WITHOUT_DIGITS));
+    }
+
     /** Replaces each value in {@code text} that has one of the {@link #digests} by it. A value ends a segment of a name. */
     public String replaceValues(String text) {
+        boolean hasConstant = digests.contains(CONSTANT_WITH_DIGITS) || digests.contains(CONSTANT_WITHOUT_DIGITS);
         return digests.isEmpty()
                 ? text
-                : SEGMENT.matcher(text).replaceAll(segment -> Matcher.quoteReplacement(replaceSuffix(segment.group())));
+                : SEGMENT.matcher(hasConstant ? hideGuessableValues(text) : text)
+                        .replaceAll(segment -> Matcher.quoteReplacement(replaceSuffix(segment.group())));
     }
 
     private String replaceSuffix(String segment) {

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.NameDigests;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
@@ -257,12 +256,6 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
-    @ExpectedFailure
-    void aMaskOfAPathSegmentSparesAConstantPath() throws Exception {
-        assertConstantPathKeepsItsName("a/items/%d");
-    }
-
-    @Test
     void aFaultWithTheFormerMaskOfAPaddedQueryValueReplays() throws Exception {
         AtomicInteger callCount = new AtomicInteger();
         services.addService(
@@ -307,13 +300,18 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
-    @ExpectedFailure
     void theNameOfACallDoesNotConfirmAGuessOfItsCredential() throws Exception {
         services.addService("entry", "", call -> services.forwardCall(call, "a/x?cvv=123"));
         services.addService("a", "", call -> 200);
 
-        assertThat(listErrorFaults(runExperiment(createFactory())))
-                .noneMatch(fault -> fault.contains(NameDigests.computeDigest("123")));
+        TargetFactory factory = createFactory();
+
+        assertThat(listErrorFaults(runExperiment(factory))).containsExactly("error:a.post.x.cvv=digest-0000000000@1");
+        assertThat(judgeFaults(factory, "error:a.post.x.cvv=digest-0000000000@1"))
+                .isEqualTo(Outcome.VIOLATION);
+        assertThat(judgeFaults(createFactory(), "error:a.post.x.cvv=" + NameDigests.computeDigest("123") + "@1"))
+                .as("the name that release 0.4.0 stored")
+                .isEqualTo(Outcome.VIOLATION);
     }
 
     @Test

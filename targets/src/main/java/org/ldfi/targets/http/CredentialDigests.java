@@ -14,10 +14,10 @@ final class CredentialDigests {
 
     /** Returns {@code target} with a digest for each segment of each credential, so that its name keeps its number of segments. */
     static String replaceCredentials(String target) {
-        return Secrets.maskCredentials(
+        return NameDigests.hideGuessableValues(Secrets.maskCredentials(
                 target,
                 value -> SEGMENT.matcher(VaryingText.maskText(value))
-                        .replaceAll(segment -> computeDigest(ServiceNaming.maskUnsafeCharacters(segment.group()))));
+                        .replaceAll(segment -> computeDigest(ServiceNaming.maskUnsafeCharacters(segment.group())))));
     }
 
     /** Returns whether {@code name} is {@code plainName}, which a release before 0.4.0 may have stored, with some digests. */
@@ -33,6 +33,8 @@ final class CredentialDigests {
 
     /** A saved token in a parameter that is named like a credential is replaced twice, so a digest stays as it is. */
     private static String computeDigest(String value) {
-        return value.equals(VaryingText.MASK) || isDigest(value) ? value : NameDigests.computeDigest(value);
+        return value.equals(VaryingText.MASK) || isDigest(value)
+                ? value
+                : NameDigests.computeDigest(value, DigestKey.CURRENT::applyKey);
     }
 }

@@ -34,7 +34,7 @@ final class MessageMasks {
 
     static String computeDigest(String text) {
         CRC32C checksum = new CRC32C();
-        checksum.update(text.getBytes(StandardCharsets.ISO_8859_1));
+        checksum.update(DigestKey.CURRENT.applyKey(text.getBytes(StandardCharsets.ISO_8859_1)));
         return String.format("%08x", checksum.getValue());
     }
 }
