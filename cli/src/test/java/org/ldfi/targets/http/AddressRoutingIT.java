@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
 import org.ldfi.targets.TargetFactory;
@@ -54,7 +54,6 @@ class AddressRoutingIT extends HttpTargetTestBase {
 
     /** With the campaign's ports, the required key was on {@code cache.0}. Now an optional one is. */
     @Test
-    @ExpectedFailure
     void aFindingReplaysIfItsReplicaNowHoldsAnotherKey() throws Exception {
         services.addService("entry", "", call -> {
             List<URI> urls = SORT_BY_PORT.apply(readReplicaUrls());
@@ -63,8 +62,27 @@ class AddressRoutingIT extends HttpTargetTestBase {
             return result.equals("unavailable") ? 500 : 200;
         });
 
+        TargetFactory factory = createFactory();
+
+        for (String purpose : List.of("first answer", "confirmation")) {
+            assertThat(judgeEvidence(runExperiment(factory, "crash:cache.0"), "crash:cache.0"))
+                    .as(purpose)
+                    .isEqualTo(Outcome.VIOLATION);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aToleratedCrashPassesIfTheRequestCallsSeveralReplicas(boolean isRoutedByAddress) throws Exception {
+        services.addService("entry", "", call -> {
+            List<URI> urls = isRoutedByAddress ? SORT_BY_PORT.apply(readReplicaUrls()) : readReplicaUrls();
+            services.sendCall(call, urls.get(0).resolve("/first"), "", FakeServices.LONG_TIMEOUT);
+            String result = services.sendCall(call, urls.get(1).resolve("/second"), "", FakeServices.LONG_TIMEOUT);
+            return !isRoutedByAddress && result.equals("unavailable") ? 500 : 200;
+        });
+
         assertThat(judgeEvidence(runExperiment(createFactory(), "crash:cache.0"), "crash:cache.0"))
-                .isEqualTo(Outcome.VIOLATION);
+                .isEqualTo(Outcome.PASS);
     }
 
     /** The entry service fails if the first {@code attemptCount} replicas in the order of {@code ranking} refuse its connection. */

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.report.store.CampaignDirectory;
@@ -87,11 +86,11 @@ class CoverageIT {
     }
 
     @Test
-    void periodicCallOfASystemThatIsWronglyDeclaredStatelessIsNoPass() throws IOException {
-        assertThat(runCampaign("long-batch", REQUEST + "settle_ms: 5\nstateless: true", "error")
-                        .assertExitCode(ExitCode.INCOMPLETE)
-                        .out())
-                .contains("error:store.get.flush@1");
+    void periodicCallOfASystemThatIsWronglyDeclaredStatelessGetsItsOwnFault() throws IOException {
+        runCampaign("long-batch", REQUEST + "settle_ms: 5\nstateless: true", "error")
+                .assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(listFaultSets()).containsExactly("error:store.get.flush@1");
     }
 
     @Test
@@ -131,7 +130,6 @@ class CoverageIT {
     }
 
     @Test
-    @ExpectedFailure
     void snapshotBeforeAReconnectionIsNoFindingBesideAServiceWithoutStart() throws IOException {
         try (ServerSocket server = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
             String service = "  other: {instances: [{upstream: " + server.getLocalPort() + "}]}\n";

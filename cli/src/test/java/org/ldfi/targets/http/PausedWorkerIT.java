@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.TestCluster;
@@ -49,7 +48,6 @@ class PausedWorkerIT extends CampaignTestBase {
 
     /** Another machine gets the turn with the eviction, after 8 s. The store holds a file lock while it runs. */
     @Test
-    @ExpectedFailure
     void theServicesOfAPausedWorkerStopBeforeItsEviction() throws Exception {
         Path lockFile = directory.resolve("store.lock");
         Path file = writeServices(formatVerdictService("front", "untraced_fallback --fixed")

@@ -82,18 +82,8 @@ public final class ProcessTree implements AutoCloseable {
     public static ProcessTree start(ProcessBuilder builder) throws IOException {
         String markerName = "LDFI_PROCESS_TREE_" + UUID.randomUUID().toString().replace('-', '_');
         builder.environment().put(markerName, "1");
-        Process watchdog = new ProcessBuilder(
-                        "sh",
-                        "-c",
-                        SESSION_SCRIPT,
-                        "sh",
-                        "sh",
-                        "-c",
-                        WATCHDOG_SCRIPT,
-                        markerName,
-                        builder.environment().getOrDefault(REVOCATION_VARIABLE, ""))
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+        Process watchdog =
+                startWatchdog(WATCHDOG_SCRIPT, markerName, builder.environment().getOrDefault(REVOCATION_VARIABLE, ""));
         List<String> command = new ArrayList<>(List.of("sh", "-c", SESSION_SCRIPT, "sh"));
         command.addAll(List.of("sh", "-c", REGISTRATION_SCRIPT, Long.toString(watchdog.pid())));
         command.addAll(builder.command());
@@ -110,6 +100,15 @@ public final class ProcessTree implements AutoCloseable {
             watchdog.destroyForcibly();
             throw e;
         }
+    }
+
+    /** Runs {@code script} in a session of its own, with {@code arguments} from {@code $0} on. Its standard input ends with this JVM. */
+    static Process startWatchdog(String script, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", SESSION_SCRIPT, "sh", "sh", "-c", script));
+        command.addAll(List.of(arguments));
+        return new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
     }
 
     /** Keeps the command of {@code builder} from starting once {@code revocationFile} exists, and lets {@link #killTrees} find it. */

@@ -2,14 +2,18 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -21,8 +25,8 @@ import org.ldfi.targets.http.ExclusiveAccess.Action;
 import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
 
 /**
- * Makes a crash fire if callers choose replicas by a hash of their addresses, and the process that named it had other ports. For that
- * experiment alone, the crashed replica swaps its address with the one that is called. Thread-safe.
+ * Makes the outcome of a crash independent of the ports, which differ between copies, workers and replays, if callers choose replicas by a hash of their
+ * addresses. For that experiment alone, the crashed replica swaps its address with each one that is called. Thread-safe.
  */
 final class AddressRouting {
     private final TestBed bed;
@@ -31,30 +35,44 @@ final class AddressRouting {
     /** The write lock is held while addresses are swapped. */
     private final ReadWriteLock addressLock = new ReentrantReadWriteLock(true);
 
+    /** The services whose replicas have kept their calls after a swap of their addresses. */
+    private final Set<String> addressIndependentServices = ConcurrentHashMap.newKeySet();
+
+    /** Work that records the swaps that it applies in {@code swaps}. */
+    private interface SwappingAction<T> {
+        T perform(Deque<AddressSwap> swaps) throws TargetException, IOException, InterruptedException;
+    }
+
     AddressRouting(TestBed bed, ExperimentJudge judge) {
         this.bed = bed;
         this.judge = judge;
     }
 
-    /** As {@link ExperimentJudge#judgeExperiment}, with swapped addresses if only those give an outcome. */
+    /** As {@link ExperimentJudge#judgeExperiment}, with swapped addresses if only those give an outcome or a failure. */
     Evidence judgeExperiment(Experiment experiment, AnswerMode mode)
             throws TargetException, IOException, InterruptedException {
         Evidence evidence = performWithoutSwaps(() -> judge.judgeExperiment(experiment, mode));
         // A tentative set may crash a replica that only other faults lead to.
-        if (!isFlaky(evidence)
-                || (mode == AnswerMode.TENTATIVE && !bed.discoveries.isOnCluster() && !bed.isResumed.get())
-                || performWithoutSwaps(() -> findSwap(experiment)).isEmpty()) {
+        if (isFlaky(evidence)
+                && (mode != AnswerMode.TENTATIVE || bed.discoveries.isOnCluster() || bed.isResumed.get())
+                && performWithoutSwaps(() -> findSwap(experiment)).isPresent()) {
+            Evidence swappedEvidence = performWithSwaps(swaps -> judgeUnfiredCrashes(experiment, mode, swaps));
+            evidence = swappedEvidence.nondeterminism() == null ? swappedEvidence : evidence;
+        }
+        // A failure with swapped addresses makes the next passes of its experiment flaky.
+        if (mode == AnswerMode.UNWATCHED || !(isFlaky(evidence) || Boolean.TRUE.equals(evidence.passed()))) {
             return evidence;
         }
-        Evidence swappedEvidence =
-                performLocked(addressLock.writeLock(), () -> judgeWithSwaps(experiment, mode, evidence));
-        // The search of a cluster has seen the routing of other workers. With several keys, the crash may have met
-        // other calls here.
-        boolean isValid = swappedEvidence.nondeterminism() == null
-                && !(Boolean.TRUE.equals(swappedEvidence.passed())
-                        && bed.discoveries.isOnCluster()
-                        && performWithoutSwaps(() -> usesSeveralReplicas(experiment)));
-        return isValid ? swappedEvidence : evidence;
+        if (performWithoutSwaps(() -> listPlacements(experiment)).isEmpty()) {
+            return evidence;
+        }
+        // The previous holder of the lock may show that addresses do not matter.
+        return performLocked(
+                        addressLock.writeLock(),
+                        () -> listPlacements(experiment).isEmpty()
+                                ? Optional.<Evidence>empty()
+                                : performWithSwaps(swaps -> findFailingPlacement(experiment, mode, swaps)))
+                .orElse(evidence);
     }
 
     /** Performs {@code action} while no addresses are swapped. */
@@ -62,25 +80,124 @@ final class AddressRouting {
         return performLocked(addressLock.readLock(), action);
     }
 
-    private Evidence judgeWithSwaps(Experiment experiment, AnswerMode mode, Evidence flakyEvidence)
-            throws TargetException, IOException, InterruptedException {
-        Evidence evidence = flakyEvidence;
-        Deque<AddressSwap> swaps = new ArrayDeque<>();
-        bed.pool.forceSingleCopy(true);
-        bed.invalidations.invalidateTrials();
-        try {
-            for (int count = 0; count < experiment.faults().countCrashes() && isFlaky(evidence); count++) {
-                findSwap(experiment).ifPresent(swap -> {
-                    swaps.push(swap);
-                    swapAddresses(swap);
-                });
-                evidence = judge.judgeExperiment(experiment, mode);
+    /** Performs {@code action} alone and on one copy, and then undoes its swaps. */
+    private <T> T performWithSwaps(SwappingAction<T> action) throws TargetException, IOException, InterruptedException {
+        return performLocked(addressLock.writeLock(), () -> {
+            Deque<AddressSwap> swaps = new ArrayDeque<>();
+            bed.pool.forceSingleCopy(true);
+            bed.invalidations.invalidateTrials();
+            try {
+                return action.perform(swaps);
+            } finally {
+                replaceSwaps(swaps, List.of());
+                bed.pool.forceSingleCopy(false);
             }
-            return evidence;
-        } finally {
-            swaps.forEach(this::swapAddresses);
-            bed.pool.forceSingleCopy(false);
+        });
+    }
+
+    /** Undoes {@code swaps}, which has the latest first, and applies {@code newSwaps}. */
+    private void replaceSwaps(Deque<AddressSwap> swaps, List<AddressSwap> newSwaps) {
+        swaps.forEach(this::swapAddresses);
+        swaps.clear();
+        newSwaps.forEach(swap -> pushSwap(swaps, swap));
+    }
+
+    private void pushSwap(Deque<AddressSwap> swaps, AddressSwap swap) {
+        swaps.push(swap);
+        swapAddresses(swap);
+    }
+
+    private Evidence judgeUnfiredCrashes(Experiment experiment, AnswerMode mode, Deque<AddressSwap> swaps)
+            throws TargetException, IOException, InterruptedException {
+        Evidence evidence;
+        do {
+            int swapCount = swaps.size();
+            findSwap(experiment).ifPresent(swap -> pushSwap(swaps, swap));
+            evidence = judge.judgeExperiment(experiment, mode);
+            if (swaps.size() == swapCount) {
+                break;
+            }
+        } while (isFlaky(evidence) && swaps.size() < experiment.faults().countCrashes());
+        return evidence;
+    }
+
+    /** Returns the evidence of a failure of {@code experiment} whose crashes meet the calls of other replicas, or nothing. */
+    private Optional<Evidence> findFailingPlacement(Experiment experiment, AnswerMode mode, Deque<AddressSwap> swaps)
+            throws TargetException, IOException, InterruptedException {
+        Experiment faultFree = BaselineRecorder.removeFaults(experiment);
+        Set<Map.Entry<String, String>> usualRoutes = collectRoutes(faultFree);
+        for (List<AddressSwap> placement : listPlacements(experiment)) {
+            if (placement.stream().anyMatch(swap -> addressIndependentServices.contains(getService(swap)))) {
+                continue;
+            }
+            replaceSwaps(swaps, placement);
+            if (collectRoutes(faultFree).equals(usualRoutes)) {
+                placement.forEach(swap -> addressIndependentServices.add(getService(swap)));
+                continue;
+            }
+            Evidence evidence = judge.judgeExperiment(experiment, mode);
+            if (!isFlaky(evidence) && Boolean.FALSE.equals(evidence.passed())) {
+                return Optional.of(evidence);
+            }
         }
+        return Optional.empty();
+    }
+
+    /** Returns the swaps that give the crashed replicas of {@code experiment} each other combination of the addresses that its request calls. */
+    private List<List<AddressSwap>> listPlacements(Experiment experiment)
+            throws TargetException, IOException, InterruptedException {
+        Set<String> crashedInstances = experiment.faults().collectSubjects(FaultKind.CRASH);
+        List<List<AddressSwap>> placements = new ArrayList<>(List.of(List.of()));
+        for (String instance : crashedInstances) {
+            String service = Call.getService(instance);
+            if (!canSwapAddresses(bed.file.getService(service)) || addressIndependentServices.contains(service)) {
+                continue;
+            }
+            List<String> calledInstances = collectRoutes(BaselineRecorder.removeFaults(experiment)).stream()
+                    .map(Map.Entry::getValue)
+                    .filter(name -> Call.getService(name).equals(service))
+                    .distinct()
+                    .sorted()
+                    .toList();
+            for (List<AddressSwap> placement :
+                    calledInstances.size() > 1 ? List.copyOf(placements) : List.<List<AddressSwap>>of()) {
+                calledInstances.stream()
+                        .filter(name -> !crashedInstances.contains(name)
+                                && placement.stream()
+                                        .noneMatch(swap -> getService(swap).equals(service)
+                                                && swap.otherInstanceName().compareTo(name) >= 0))
+                        .forEach(name -> placements.add(
+                                Stream.concat(placement.stream(), Stream.of(new AddressSwap(instance, name)))
+                                        .toList()));
+            }
+        }
+        return placements.subList(1, placements.size());
+    }
+
+    /** Returns the path and the instance of each call of {@code faultFree} to a service with fixed routing. */
+    private Set<Map.Entry<String, String>> collectRoutes(Experiment faultFree)
+            throws TargetException, IOException, InterruptedException {
+        if (bed.getKnowledge().getBaselineSlot(faultFree).baseline == null) {
+            judge.judgeExperiment(faultFree, AnswerMode.UNWATCHED);
+        }
+        Baseline baseline = bed.getKnowledge().getBaselineSlot(faultFree).baseline;
+        return baseline == null
+                ? Set.of()
+                : baseline.runs().stream()
+                        .flatMap(Observation::streamCalls)
+                        .filter(call -> !baseline.rotatingServices().contains(call.getService()))
+                        .map(call -> Map.entry(call.path(), call.instance()))
+                        .collect(Collectors.toSet());
+    }
+
+    private static String getService(AddressSwap swap) {
+        return Call.getService(swap.instanceName());
+    }
+
+    private static boolean canSwapAddresses(ServicesFile.Service service) {
+        return service.instances().size() > 1
+                && service.instances().stream()
+                        .allMatch(addresses -> addresses.listen().getPort() == 0);
     }
 
     /** The baselines name the replicas that were called, so they must be recorded again. */
@@ -95,9 +212,7 @@ final class AddressRouting {
         Set<String> crashedInstances = experiment.faults().collectSubjects(FaultKind.CRASH);
         for (String instance : crashedInstances) {
             ServicesFile.Service service = bed.file.getService(Call.getService(instance));
-            if (service.instances().size() == 1
-                    || service.instances().stream()
-                            .anyMatch(addresses -> addresses.listen().getPort() != 0)) {
+            if (!canSwapAddresses(service)) {
                 continue;
             }
             List<String> calledInstances =
@@ -111,23 +226,6 @@ final class AddressRouting {
             }
         }
         return Optional.empty();
-    }
-
-    /** Returns whether {@code experiment}, without one of its crashes, calls more than one replica of that service. */
-    private boolean usesSeveralReplicas(Experiment experiment)
-            throws TargetException, IOException, InterruptedException {
-        for (String instance : experiment.faults().collectSubjects(FaultKind.CRASH)) {
-            long replicaCount =
-                    listCalledInstances(ExperimentJudge.removeFault(experiment, new Fault(FaultKind.CRASH, instance)))
-                            .stream()
-                            .filter(name -> Call.getService(name).equals(Call.getService(instance)))
-                            .distinct()
-                            .count();
-            if (replicaCount > 1) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Returns no instances if {@code experiment} does not pass. */

@@ -119,11 +119,13 @@ record BaselineRecorder(TestBed bed, Trial trial, Experiment experiment) {
         int failureCount = 0;
         int pauseCount = 0;
         for (int startCount = 1; ; startCount++) {
-            if (!copy.isHealthy() && !lease.isExclusive()) {
+            // Runs reach a rare call by its index since a start, even if the services are declared stateless.
+            boolean needsRestart = !isStateless || bed.hasRareCall || !copy.isHealthy();
+            if (needsRestart && !lease.isExclusive()) {
                 throw new DisturbedRunException();
             }
             CallIntervals intervals = new CallIntervals(bed.clock.getNanos());
-            if (!isStateless || !copy.isHealthy()) {
+            if (needsRestart) {
                 copy.restartSystem();
             }
             if (copy.getRegistry().hasUntracedMessages()) {

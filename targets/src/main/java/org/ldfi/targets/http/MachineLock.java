@@ -21,6 +21,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.targets.external.Watchdogs;
 
 /**
  * Keeps the processes of one machine, such as the workers of a cluster, from using the same services at the same time. The leases of one
@@ -31,26 +32,36 @@ final class MachineLock {
     private static final Map<Path, Semaphore> PERMITS_BY_FILE = new ConcurrentHashMap<>();
 
     private static final long HEARTBEAT_INTERVAL_MS = 1000;
+    /** The services of a paused worker must have ended before its eviction, after 8 s, gives another machine the turn. */
+    private static final int REVOCATION_TIMEOUT_SECONDS = 4;
+
     private static final ScheduledExecutorService HEARTBEAT_TIMER =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("lock-heartbeat", true));
 
     private final Path lockFile;
+    private final Path startLockFile;
     private final Semaphore permit;
     private final String holderId = UUID.randomUUID().toString();
     private volatile @Nullable FileChannel channel;
     private @Nullable Future<?> heartbeat;
+    private @Nullable Process revocationWatchdog;
     private int holderCount;
     private boolean isRevocable;
 
     /** Locks with different {@code name}s are independent. */
     MachineLock(ServicesFile file, String name) {
+        this.lockFile = resolveLockFile(file, name);
+        this.startLockFile = resolveLockFile(file, "start");
+        this.permit = PERMITS_BY_FILE.computeIfAbsent(lockFile, path -> new Semaphore(1));
+    }
+
+    private static Path resolveLockFile(ServicesFile file, String name) {
         String key = System.getProperty("user.name") + " "
                 + file.directory().toAbsolutePath().normalize() + " " + file.commands()
                 + file.services().stream().map(ServicesFile.Service::start).toList();
-        this.lockFile = Path.of(
+        return Path.of(
                 System.getProperty("java.io.tmpdir"),
                 "ldfi-" + name + "-lock-" + UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)));
-        this.permit = PERMITS_BY_FILE.computeIfAbsent(lockFile, path -> new Semaphore(1));
     }
 
     /** Returns false if another pool or process holds the lock. */
@@ -64,6 +75,10 @@ final class MachineLock {
                 if (channel.tryLock() != null) {
                     // The first byte is the heartbeat.
                     channel.truncate(0).write(StandardCharsets.US_ASCII.encode(isRevocable ? holderId : ""), 1);
+                    if (isRevocable) {
+                        revocationWatchdog = Watchdogs.revokeAfterPause(
+                                lockFile, getRevocationFile(), startLockFile, REVOCATION_TIMEOUT_SECONDS);
+                    }
                     holderCount = 1;
                 }
                 heartbeat = holderCount == 0
@@ -91,7 +106,7 @@ final class MachineLock {
         return Files.getLastModifiedTime(lockFile);
     }
 
-    /** Lets other processes {@linkplain #revokeLock revoke} this lock. Its holder must watch {@link #getRevocationFile}. */
+    /** Lets a watchdog and other processes {@linkplain #revokeLock revoke} this lock during a pause. Its holder must watch {@link #getRevocationFile}. */
     synchronized void allowRevocation() {
         isRevocable = true;
     }
@@ -154,6 +169,10 @@ final class MachineLock {
             return;
         }
         try {
+            if (revocationWatchdog != null) {
+                Watchdogs.stopWatchdog(revocationWatchdog);
+                revocationWatchdog = null;
+            }
             if (heartbeat != null) {
                 heartbeat.cancel(false);
             }

@@ -29,6 +29,7 @@ import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 import org.ldfi.targets.external.ProcessTree;
 import org.ldfi.targets.external.ShellCommand;
+import org.ldfi.targets.external.Watchdogs;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,10 @@ final class SystemProcesses implements AutoCloseable {
     private final Path revocationFile;
     private final ReadinessCheck readiness;
     private final Path directory = Files.createTempDirectory("ldfi-services-");
+
+    /** The logs are not masked, so they must not outlast a killed JVM. */
+    private final Process deletionWatchdog = Watchdogs.deleteAfterKill(directory);
+
     private final Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
     private final Map<String, LoggedProcess> processesByLabel = new ConcurrentSkipListMap<>();
     /** The instances that have listened since their start. */
@@ -385,6 +390,7 @@ final class SystemProcesses implements AutoCloseable {
         } catch (IOException | UncheckedIOException e) {
             LOGGER.warn("cannot delete {}: {}", directory, e.toString());
         }
+        Watchdogs.stopWatchdog(deletionWatchdog);
         if (wasInterrupted) {
             Thread.currentThread().interrupt();
         }

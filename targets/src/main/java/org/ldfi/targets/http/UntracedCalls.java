@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.model.RunNotes;
 import org.ldfi.targets.coverage.GapKind;
@@ -33,7 +34,7 @@ final class UntracedCalls {
     private static final Duration START_MARGIN = Duration.ofSeconds(1);
 
     /** Covers a reconnection delay of 5 s. */
-    private static final Duration RECONNECTION_WATCH_TIME = Duration.ofSeconds(6);
+    private static final Duration MIN_RECONNECTION_TIMEOUT = Duration.ofSeconds(6);
 
     /** An infrequent poll may follow one reconnection by chance. */
     private static final int RECONNECTION_COUNT = 2;
@@ -144,25 +145,27 @@ final class UntracedCalls {
                 }
             }
         }
-        watchReconnections(copy, removeBackgroundCalls(names));
+        watchReconnections(
+                copy,
+                removeBackgroundCalls(names),
+                Collections.max(List.of(MIN_RECONNECTION_TIMEOUT, firstCallTimeout)));
         for (String name : removeBackgroundCalls(names)) {
             addWatchedCall(name, arrivalTimesByCall.getOrDefault(name, List.of()), watchTime);
         }
     }
 
-    /** Records the calls of {@code names} that the idle {@code copy} makes each time its connections are closed. */
-    private void watchReconnections(SystemCopy copy, List<String> names) throws InterruptedException {
-        if (!copy.listRestartableInstances().containsAll(copy.getDeployment().instances())) {
-            // Other clients may use those connections.
-            return;
-        }
+    /** Records the calls of {@code names} that the idle {@code copy} makes within {@code timeout} each time its connections are closed. */
+    private void watchReconnections(SystemCopy copy, List<String> names, Duration timeout) throws InterruptedException {
+        Set<String> instances = copy.listRestartableInstances().stream()
+                .map(Deployment.Instance::name)
+                .collect(Collectors.toSet());
         Set<String> candidates = new HashSet<>(names);
         for (int count = 0; count < RECONNECTION_COUNT && !candidates.isEmpty(); count++) {
-            if (!copy.getProxies().closeStandingConnections()) {
+            if (!copy.getProxies().closeStandingConnections(instances)) {
                 return;
             }
             copy.markUnhealthy();
-            Thread.sleep(RECONNECTION_WATCH_TIME.toMillis());
+            Thread.sleep(timeout.toMillis());
             candidates.retainAll(copy.pollIdleCalls());
         }
         reconnectionCalls.addAll(candidates);

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
+import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.proxy.CommandFramer.Dialect;
 import org.ldfi.targets.http.proxy.CommandNames.Command;
 
@@ -202,12 +203,27 @@ final class ByteStreamFaults extends ConnectionFaults {
                     && !isOpaque()
                     && hasFault(attempt)
                     && awaitingAttempts.stream().noneMatch(ByteStreamFaults::hasFault)) {
+                checkAttribution(replyFramer);
                 earlierReplyCount = replyFramer.getPendingReplyCount();
                 // In MySQL, only the first message of this attempt's reply shows that the earlier ones have ended.
                 earlierReplyCount += earlierReplyCount > 0 && replyFramer.countsFirstMessage() ? 1 : 0;
             }
             attemptRun = attempt.run;
             awaitingAttempts.add(attempt);
+        }
+    }
+
+    /** Opens a gap if the fault that is being applied may also drop the reply to an earlier command. */
+    private void checkAttribution(ReplyFramer replies) {
+        if (replies.mayOmitPendingReply()) {
+            instance.route
+                    .naming()
+                    .getTraffic()
+                    .addGap(GapKind.UNATTRIBUTED_REPLY.createGap(
+                            instance.route.instance(),
+                            "the replies of " + instance.route.instance()
+                                    + " to a pipeline could not be matched with its commands, so a fault may also have dropped earlier replies",
+                            "Add the flag k or O to quiet memcached reads, or send those commands in sequence"));
         }
     }
 
@@ -225,6 +241,7 @@ final class ByteStreamFaults extends ConnectionFaults {
                 earlierReplyCount = 0;
                 return startIndex;
             }
+            checkAttribution(replies);
             earlierReplyCount -= pendingCount - replies.getPendingReplyCount();
             if (earlierReplyCount < 0 || (earlierReplyCount == 0 && replies.countsFirstMessage())) {
                 // This message answers no earlier command.

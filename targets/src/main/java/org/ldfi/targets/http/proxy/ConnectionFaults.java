@@ -134,6 +134,7 @@ abstract class ConnectionFaults implements Tunnel.Filter {
                     return;
                 }
                 crashedCaller = candidate;
+                instance.hasLostConnection = true;
                 isEnding = true;
                 isolation.addDisconnectedCaller(candidate, caller);
                 Channels.closeAbruptly(upstream == null ? caller : upstream);
@@ -281,6 +282,7 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         }
         if (!isRequest && action.endsConnection()) {
             isEnding = true;
+            instance.hasLostConnection = true;
             // The earlier messages of the same packet are forwarded first.
             instance.eventLoop.execute(() -> endConnection(attempt.run, action));
             return false;
@@ -294,6 +296,7 @@ abstract class ConnectionFaults implements Tunnel.Filter {
 
     private void discardMessages(Run run, boolean includesCallerBytes) {
         isSilenced = true;
+        instance.hasLostConnection = true;
         dropsCallerBytes = includesCallerBytes;
         Runnable closer = () -> Channels.closeAbruptly(caller);
         if (instance.route.protocol() == Protocol.TCP) {

@@ -50,6 +50,9 @@ final class InstanceProxy {
     /** Whether callers have sent commands in the protocol of a database that the proxy knows. */
     volatile boolean isDatabase;
 
+    /** Whether a fault has closed a connection to this instance. */
+    volatile boolean hasLostConnection;
+
     /** How many open calls have preceded all requests, and may yet prove to be standing. */
     final AtomicInteger undecidedCallCount = new AtomicInteger();
     /** See {@link ProxyServer#pollUntracedCalls}. */
@@ -155,6 +158,7 @@ final class InstanceProxy {
 
     CompletableFuture<Void> setCrashed(boolean value) {
         isCrashed = value;
+        hasLostConnection = true;
         return applyState();
     }
 

@@ -21,13 +21,17 @@ final class MysqlReplyFramer extends ReplyFramer {
     /** A packet of the login or of LOAD DATA LOCAL. */
     private static final Pattern NO_COMMAND = Pattern.compile("(?s)...[^\0]|\0{3}");
 
-    /** A packet of a result set at which the sequence numbers wrap, unless it may end a reply as EOF, ERR or a column definition. */
-    private static final Pattern WRAPPING_ROW = Pattern.compile("(?s)...\0(?![\\xfe\\xff]|\3def)");
+    /** A packet of a result set at which the sequence numbers wrap, unless it may end a reply as EOF or ERR. */
+    private static final Pattern WRAPPING_ROW = Pattern.compile("(?s)...\0(?![\\xfe\\xff])");
+
+    /** It may be the last packet of the reply to COM_STMT_PREPARE. */
+    private static final Pattern COLUMN_DEFINITION = Pattern.compile("(?s)....\3def");
 
     private static final Pattern EOF_PACKET = Pattern.compile("(?s)\5\0\0.\\xfe");
     /** ERR, or the OK that replaces both EOF packets under CLIENT_DEPRECATE_EOF. */
     private static final Pattern RESULT_END = Pattern.compile("(?s)....[\\xfe\\xff]");
 
+    private static final char COM_STMT_PREPARE = 0x16;
     private static final char COM_STMT_FETCH = 0x1c;
 
     private final StringBuilder packet = new StringBuilder();
@@ -36,7 +40,11 @@ final class MysqlReplyFramer extends ReplyFramer {
     /** The EOF packets that the current result set lacks: one after its columns and one after its rows. Only outside of it is a packet that starts with 0 an OK. */
     private int remainingEofCount;
 
+    private boolean isPrepareReply;
     private boolean followsWrappingRow;
+
+    /** Whether the sequence numbers have wrapped at the latest packet, so that the next may either continue its reply or begin another. */
+    private boolean hasAmbiguousWrap;
 
     MysqlReplyFramer(CommandNames commandNames) {
         this.commandNames = commandNames;
@@ -58,6 +66,11 @@ final class MysqlReplyFramer extends ReplyFramer {
     }
 
     @Override
+    boolean mayOmitPendingReply() {
+        return hasAmbiguousWrap;
+    }
+
+    @Override
     boolean countsFirstMessage() {
         return true;
     }
@@ -70,6 +83,7 @@ final class MysqlReplyFramer extends ReplyFramer {
             if (command != null) {
                 commandNames.readMysqlReply(command, packet.toString());
             }
+            isPrepareReply = command != null && command.charAt(HEADER_BYTES) == COM_STMT_PREPARE;
             // The rows of a cursor follow no columns.
             remainingEofCount = command != null && command.charAt(HEADER_BYTES) == COM_STMT_FETCH ? 1 : 0;
         }
@@ -80,8 +94,10 @@ final class MysqlReplyFramer extends ReplyFramer {
         } else if (remainingEofCount == 0 && packet.length() > HEADER_BYTES && packet.charAt(HEADER_BYTES) != 0) {
             remainingEofCount = 2;
         }
-        followsWrappingRow =
-                remainingEofCount > 0 && WRAPPING_ROW.matcher(packet).lookingAt();
+        followsWrappingRow = remainingEofCount > 0
+                && WRAPPING_ROW.matcher(packet).lookingAt()
+                && !(isPrepareReply && COLUMN_DEFINITION.matcher(packet).lookingAt());
+        hasAmbiguousWrap = packet.charAt(HEADER_BYTES - 1) == 0 && !followsWrappingRow && !pendingCommands.isEmpty();
         packet.setLength(0);
         return null;
     }

@@ -80,9 +80,14 @@ public final class ProxyServer implements AutoCloseable {
         getProxy(instance).setReady(isListening);
     }
 
-    /** Closes the connections to each instance to which a caller keeps one between requests. Returns whether there were any. No run may have faults. */
-    public boolean closeStandingConnections() {
+    /**
+     * Closes the connections to each instance to which a caller keeps one between requests. Returns whether there were any. No run may have faults.
+     *
+     * @param restartableInstances other clients may use the remaining instances, so those are spared unless a fault has closed their connections
+     */
+    public boolean closeStandingConnections(Set<String> restartableInstances) {
         List<InstanceProxy> proxies = proxiesByInstance.values().stream()
+                .filter(proxy -> proxy.hasLostConnection || restartableInstances.contains(proxy.route.instance()))
                 .filter(proxy -> proxy.standingConnections.hasOpenConnection())
                 .toList();
         for (InstanceProxy proxy : proxies) {

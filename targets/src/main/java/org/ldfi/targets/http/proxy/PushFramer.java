@@ -32,6 +32,9 @@ final class PushFramer extends ReplyFramer {
     /** A memcached command that may get no reply. */
     private static final Pattern MEMCACHED_QUIET = Pattern.compile("(?d)(?:.* noreply|m[gsda] \\S+ (?:.* )?q)\\s");
 
+    /** A read that is answered only on a hit. */
+    private static final Pattern MEMCACHED_QUIET_READ = Pattern.compile("(?d)mg \\S+ (?:.* )?q\\s");
+
     /** A meta command with its key and flags, or its reply with its flags. */
     private static final Pattern MEMCACHED_META_LINE = Pattern.compile("(?:m[gsda] (\\S+)|[A-Z]{2}) (.*)");
 
@@ -47,6 +50,10 @@ final class PushFramer extends ReplyFramer {
     private long remainingValueCount = 1;
     private boolean mayOmitReplies;
     private boolean hasSubscribed;
+
+    /** Whether the current pipeline has a quiet read whose reply echoes neither its key nor an opaque token. */
+    private boolean hasReadWithoutId;
+
     private boolean isReplicating;
 
     PushFramer(boolean isPostgres) {
@@ -68,6 +75,8 @@ final class PushFramer extends ReplyFramer {
                         readMemcachedId(message),
                         MEMCACHED_QUIET.matcher(message).lookingAt());
             }
+            hasReadWithoutId |= MEMCACHED_QUIET_READ.matcher(message).lookingAt()
+                    && readMemcachedId(message).isEmpty();
             mayOmitReplies |= RESP_NO_REPLY.matcher(message).lookingAt();
             hasSubscribed |= RESP_SUBSCRIBE.matcher(message).lookingAt();
         }
@@ -76,6 +85,11 @@ final class PushFramer extends ReplyFramer {
     @Override
     int getPendingReplyCount() {
         return mayOmitReplies ? 0 : pendingReplies.getCount();
+    }
+
+    @Override
+    boolean mayOmitPendingReply() {
+        return hasReadWithoutId;
     }
 
     @Override
@@ -89,6 +103,7 @@ final class PushFramer extends ReplyFramer {
                 isPostgres ? text.startsWith("Z") : push == null || (text.startsWith("*") && !hasSubscribed);
         if (endsReply) {
             pendingReplies.recordReply(readMemcachedId(text));
+            hasReadWithoutId &= pendingReplies.getCount() > 0;
         }
         return push;
     }

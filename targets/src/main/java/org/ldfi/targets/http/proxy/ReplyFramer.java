@@ -16,6 +16,11 @@ abstract class ReplyFramer extends MessageFramer {
     /** Returns the start of the message that has just ended, or null if it is part of a reply. */
     abstract @Nullable String takePush();
 
+    /** Returns whether {@link #getPendingReplyCount} may omit a reply that is on its way. */
+    boolean mayOmitPendingReply() {
+        return false;
+    }
+
     /** Returns whether a reply stops being pending with its first message, and not with its last. */
     boolean countsFirstMessage() {
         return false;

@@ -31,6 +31,8 @@ public final class RunRegistry {
     private static final int MAX_REMEMBERED_TRACES = 100_000;
     private static final int MAX_LATE_CALL_COUNT = 10_000;
 
+    final StandingCalls standingCalls = new StandingCalls();
+
     /** The runs that have not been removed, by {@link TraceContext#getKey}. */
     private final Map<String, Run> runsByKey = new HashMap<>();
 
@@ -44,7 +46,7 @@ public final class RunRegistry {
     private final List<LateCall> lateCalls = new ArrayList<>();
     private final Set<String> recoveredRunIds = new HashSet<>();
     private final Map<MessageContent, IdleCommand> idleCommandsByContent = new LinkedHashMap<>();
-    private final Map<String, Long> standingCountsByCall = new HashMap<>();
+
     private final CrashIsolation isolation = new CrashIsolation();
     private final AbortedHandshakes abortedHandshakes = new AbortedHandshakes();
     private final List<Runnable> beginListeners = new CopyOnWriteArrayList<>();
@@ -248,15 +250,6 @@ public final class RunRegistry {
         return hasServedFaults;
     }
 
-    synchronized void recordStandingCall(String callName) {
-        standingCountsByCall.merge(callName, 1L, Long::sum);
-    }
-
-    /** Returns how often the standing call {@code callName} has been opened. */
-    synchronized long getStandingCallCount(String callName) {
-        return standingCountsByCall.getOrDefault(callName, 0L);
-    }
-
     /** Returns the late calls since the last poll. */
     public synchronized List<LateCall> pollLateCalls() {
         List<LateCall> calls = List.copyOf(lateCalls);
@@ -427,7 +420,9 @@ public final class RunRegistry {
         }
         // A subscription reconnects with the context of the request that first opened it.
         TrafficProfile traffic = route.naming().getTraffic();
-        boolean isStanding = traffic.hasStandingCalls() && traffic.isStanding(callName.get());
+        String standingName =
+                traffic.hasStandingCalls() ? standingCalls.findStandingName(callName.get(), traffic) : null;
+        boolean isStanding = standingName != null;
         boolean isWebSocket = WebSocketFaults.isWebSocketUpgrade(request);
         for (TraceContext context : (isStanding || isWebSocket) ? List.<TraceContext>of() : contexts) {
             RemovedRun run = removedRuns.get(context.getKey());
@@ -470,7 +465,7 @@ public final class RunRegistry {
         String untracedName = null;
         if (!isWebSocket && contexts.stream().noneMatch(context -> outsideTraces.containsKey(context.getKey()))) {
             if (!route.naming().isIgnored(request.method().name(), request.uri())) {
-                untracedName = callName.get();
+                untracedName = Objects.requireNonNullElseGet(standingName, callName);
             } else if (!runsByKey.isEmpty()) {
                 route.naming().recordBypass(request.method().name(), request.uri());
             }

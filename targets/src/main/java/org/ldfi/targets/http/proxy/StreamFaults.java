@@ -121,7 +121,7 @@ final class StreamFaults extends ConnectionFaults {
     private void beginUntracedCall() {
         RunRegistry registry = instance.registry;
         if (traffic.isStanding(callName)) {
-            registry.recordStandingCall(callName);
+            registry.standingCalls.addCall(callName, endFuture);
             instance.standingConnections.addConnection(endFuture, !registry.hasServedRequest());
             instance.standingConnections.recordHandshake();
         } else if (!registry.hasServedRequest()) {
@@ -129,6 +129,7 @@ final class StreamFaults extends ConnectionFaults {
             Future<?> timer = instance.eventLoop.schedule(
                     () -> {
                         traffic.markStanding(callName);
+                        registry.standingCalls.addCall(callName, endFuture);
                         instance.standingConnections.addConnection(endFuture, true);
                     },
                     IDLE_OPEN_MS,
@@ -241,10 +242,11 @@ final class StreamFaults extends ConnectionFaults {
     private void endResponse() {
         endFuture.trySuccess(null);
         if (attempt == null && isStanding() && isSuccess && !isStream() && !instance.registry.hasServedFaults()) {
-            long callCount = instance.registry.getStandingCallCount(callName);
+            long callCount = instance.registry.standingCalls.getTotalCount(callName);
             instance.eventLoop.schedule(
                     () -> {
-                        if (instance.registry.getStandingCallCount(callName) == callCount && !instance.isDown()) {
+                        if (instance.registry.standingCalls.getTotalCount(callName) == callCount
+                                && !instance.isDown()) {
                             traffic.refuteStanding(callName);
                         }
                     },

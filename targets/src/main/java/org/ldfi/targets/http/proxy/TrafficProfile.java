@@ -62,6 +62,13 @@ public final class TrafficProfile {
         return isStandingByCall.getOrDefault(callName, false);
     }
 
+    List<String> listStandingCalls() {
+        return isStandingByCall.keySet().stream()
+                .filter(this::isStanding)
+                .sorted()
+                .toList();
+    }
+
     public boolean hasStandingCalls() {
         return isStandingByCall.containsValue(true);
     }

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
+import org.ldfi.targets.coverage.GapKind;
 
 /** A fault in a pipelined command spares the replies to the commands before it, and no others. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -165,13 +165,23 @@ class PipelineFaultsTest {
                 "drop-response:db.0.tcp.mg@2", List.of("mg a k q\r\n", command + "\r\n"), List.of("", reply + "\r\n"));
     }
 
-    @Test
-    @ExpectedFailure
-    void earlierReplyToAQuietMemcachedCommandWithoutAnIdArrives() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"mg a v q, true", "mg a v k q, false", "md a q, false", "delete a noreply, false"})
+    void faultAfterAQuietMemcachedReadWithoutAnIdIsAGap(String command, boolean hasGap) throws IOException {
         assertEarlierRepliesArrive(
-                "reset:db.0.tcp.mg@2",
-                List.of("mg a v q\r\n", "mg b v q\r\n"),
-                List.of("VA 1\r\nx\r\n", "VA 1\r\ny\r\n"));
+                "reset:db.0.tcp.incr@1", List.of(command + "\r\n", "incr n 1\r\n"), List.of("", "1\r\n"));
+
+        assertAttributionGap(hasGap);
+    }
+
+    @Test
+    void quietMemcachedReadOfAnEarlierPipelineIsNoGap() throws IOException {
+        fixture.beginRun("reset:db.0.tcp.incr@1");
+        passText(caller, handler, "mg a v q\r\nmn\r\n");
+        passText(handler, caller, "VA 1\r\nx\r\nMN\r\n");
+        passText(caller, handler, "incr n 1\r\n");
+
+        assertAttributionGap(false);
     }
 
     @ParameterizedTest
@@ -231,9 +241,23 @@ class PipelineFaultsTest {
     }
 
     @Test
-    @ExpectedFailure
     void earlierMysqlReplyWithOver255ColumnsArrives() throws IOException {
         mysqlRowIsToldFromAnOkPacket("query", "count 300*column eof eof");
+
+        assertAttributionGap(false);
+    }
+
+    @Test
+    void mysqlReplyThatMayEndAtItsWrappingPacketIsAGap() throws IOException {
+        mysqlRowIsToldFromAnOkPacket("query", "256*ok");
+
+        assertAttributionGap(true);
+    }
+
+    private void assertAttributionGap(boolean hasGap) {
+        assertThat(fixture.traffic.listGaps(List.of()))
+                .hasSize(hasGap ? 1 : 0)
+                .allMatch(GapKind.UNATTRIBUTED_REPLY::isKindOf);
     }
 
     private void assertEarlierMysqlReplyArrives(String kind, String command, List<String> payloads) throws IOException {
