@@ -13,12 +13,7 @@ The rejected options below were rejected by reasoning. No cost was measured.
 
 ## Wrong guesses
 
-- The search for periodic calls was expected to give a finding in a system that is wrongly declared `stateless`. It finds the call, but the fault fired in none of
-  132 runs, so the verdict is `incomplete`. The cause is not known.
+- The search for periodic calls was expected to give a finding in a system that is wrongly declared `stateless`. It found the call, but the fault fired in none of
+  132 runs, until the [baseline began with a restart](bugs/periodic-call-missed.md).
 - The expected failure for a late call during a check could not be kept. Its call waited for the check to begin, so no run could tell it from one that the check causes.
   A timer now sends it.
-
-## Open
-
-- A replay on other ports can pass if the request uses several hashed keys.
-- The services of a paused worker keep running after another machine gets the turn.

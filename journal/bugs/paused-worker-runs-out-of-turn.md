@@ -6,4 +6,6 @@
 - **Fix.** No other machine gets the turn until a silent worker is evicted. A worker that has had no reply for 5 s abandons its experiments and stops its services.
 - **Test.** `MachineTurnsTest.aPausedWorkerNeverSharesItsTurnWithAnotherMachine`.
 - **Cost.** A lost worker delays such a campaign by 8 s, and an election of over 5 s repeats its running experiments.
-- **What remains.** The services of a paused worker stay alive, and no other machine can stop them; see [idle-copy-of-another-campaign](idle-copy-of-another-campaign.md).
+- **The services of the paused worker** used to stay alive. Now a watchdog shell polls the heartbeat of the turn's lock file, and kills them after four missed seconds (`PausedWorkerIT`, `WatchdogsTest`).
+  A gap at each eviction was rejected, since a pause may cost time but no verdict.
+- **What remains.** The watchdog needs Linux, runs no `stop` command, and is paused with a whole machine; see [idle-copy-of-another-campaign](idle-copy-of-another-campaign.md).

@@ -11,5 +11,5 @@
   replies by what they echo: the key, the opaque token or `responseTo`. That fix also took a MySQL row that starts with 0 for an OK packet, so a result of over 255 packets
   counted as several replies. The framer now tracks whether a result set is open. On memcached, MongoDB and MariaDB, a defect that needs two of three replies passed before and is found now,
   and its correct twin passes.
-- **Cost and limits:** The reply to a quiet command without `k` or `O` cannot be attributed, so it is lost with the fault (an expected failure in `PipelineFaultsTest`).
-  A column definition can end the reply to a prepare, so a MySQL reply whose 256th packet is one counts as two.
+- **Cost and limits:** The reply to a quiet read without `k` or `O` cannot be attributed, nor can a MySQL reply that may end at its 256th packet. A fault behind either opens the gap
+  `unattributed-reply`. A gap for quiet writes too was rejected: clients pipeline those routinely, and they are answered only on an error. A column definition can end only the reply to a prepare, so wide results are now counted exactly.

@@ -7,9 +7,11 @@
 - **Test:** `AddressRoutingIT`. The caller of `CallNamesIT.aCrashThatMeetsNoCallDoesNotContradictItsEarlierFailure` now picks its replica from the list, since it assumed consecutive ports.
 - **Cost:** Such an experiment waits for all others of its worker, and runs again with new baselines, as does the crash of a standby in `inject`.
 
-## Open
+## Several hashed keys
 
-- With several hashed keys and other ports, the crash can meet the call of another key and pass. A target cannot tell that from a fix, as a crash names no call.
-- For that reason a cluster accepts only failures from swapped addresses. A correct system is flaky if its workers have different ports, as those of one machine do.
+With other ports, the crash could meet the call of another key and pass. Now a passing crash also runs with each other address that the request calls, and a failure counts. One baseline with
+swapped addresses shows first whether the routing depends on them, so a quorum pays that once for each process. A failure needs no knowledge of the campaign's ports, so this also covers copies and workers with different ports.
 
-`AddressRoutingIT` has an expected failure for each.
+- **Rejected:** storing the ports and ending a replay on others with exit code 3. It gives no answer, and leaves two workers that crash the holder of one key twice.
+- **Cost:** each replica of such a service is reported, since any may hold the key.
+- **Missed at first:** the confirmation. The logged failure made the next pass with the usual ports flaky, so flaky answers get the swaps too.

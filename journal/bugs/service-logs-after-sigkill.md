@@ -3,3 +3,4 @@
 - **Suspected by** an independent model tester: `ldfi-services-*` stays in the temporary directory, with unmasked logs.
 - **Result:** It does stay, but no other user can read it. After SIGKILL under umask 000 its mode was 0700, which `Files.createTempDirectory` sets.
 - **Not changed:** Services write to these files themselves, since a pipe would end a daemon when its start command exits. So ldfi masks what it reads from them.
+- **Fix:** A watchdog shell deletes the directory once its pipe from the JVM closes (`WatchdogsTest`). A power loss still leaves it.
