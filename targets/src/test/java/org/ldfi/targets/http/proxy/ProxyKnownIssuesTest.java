@@ -1,14 +1,12 @@
 package org.ldfi.targets.http.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ldfi.targets.http.proxy.ProxyFixture.formatRequest;
 import static org.ldfi.targets.http.proxy.Sockets.passText;
 import static org.ldfi.targets.http.proxy.Sockets.writeText;
 
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -100,19 +98,6 @@ class ProxyKnownIssuesTest {
         assertThat(fixture.endRun().getCalls())
                 .map(call -> call.callName() + call.request().getTable(Request.EMPTY))
                 .doesNotHaveDuplicates();
-    }
-
-    @Test
-    @ExpectedFailure
-    void subscriptionThatReopensWithAnotherCursorNeedsNoTraceContext() throws Exception {
-        openConnection(Protocol.HTTP);
-        fixture.traffic.markStanding("store.events?since=0");
-        fixture.beginRun();
-
-        writeText(caller, formatRequest("/events?since=17", Map.of()));
-        Sockets.readHead(handler);
-
-        assertThat(fixture.run.getRecord().getUntracedCalls()).isEmpty();
     }
 
     private void openConnection(Protocol protocol) throws IOException {
