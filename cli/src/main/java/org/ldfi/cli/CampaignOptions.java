@@ -2,6 +2,7 @@ package org.ldfi.cli;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.mesh.CampaignScope;
@@ -21,6 +22,9 @@ import picocli.CommandLine.Option;
 final class CampaignOptions {
     /** One solver job draws all the audited sets, and holds them in its answer. */
     private static final int MAX_AUDIT_COUNT = 1_000_000;
+
+    private static final int DEFAULT_AUDIT_COUNT = 100;
+    private static final long AUDIT_BUDGET_MS = 60_000;
 
     private static final int MAX_WORKER_COUNT = 4096;
 
@@ -91,6 +95,11 @@ final class CampaignOptions {
     private SearchOptions.Packing packing = SearchOptions.Packing.AUTO;
 
     @Option(
+            names = "--no-probes",
+            description = "Only inject faults, even if the target can run its handlers in isolation.")
+    private boolean avoidsProbes;
+
+    @Option(
             names = "--confirm",
             paramLabel = "N|all",
             converter = Converters.CountOrAll.class,
@@ -100,8 +109,9 @@ final class CampaignOptions {
     @Option(
             names = "--audit",
             paramLabel = "N",
-            description = "Derived sets to run and compare with their derivation before a verdict. Default: 100.")
-    private int auditCount = 100;
+            description = "Derived sets to run and compare with their derivation before a verdict. Default: 100;"
+                    + " for a quick target command, every set if that takes under a minute, and otherwise 10s of them.")
+    private @Nullable Integer explicitAuditCount;
 
     @Option(names = "--max-experiments", paramLabel = "N", description = "Stop, incomplete, after N experiments.")
     private @Nullable Long maxExperiments;
@@ -175,24 +185,38 @@ final class CampaignOptions {
         List<Long> defaultSeeds =
                 spec instanceof TargetSpec.MeshText mesh ? mesh.parseMesh().getDefaultSeeds() : List.of(1L);
         checkRange("--confirm", confirmCount, 1, Integer.MAX_VALUE);
+        int auditCount = Objects.requireNonNullElse(explicitAuditCount, DEFAULT_AUDIT_COUNT);
         checkRange("--audit", auditCount, 0, MAX_AUDIT_COUNT);
         if (seeds != null && seeds.isEmpty()) {
             throw new InputException("--seed has no value");
         }
         checkClassAttributes(requests);
-        return new SearchOptions(
-                scope.resolveMaxFaults(),
-                scope.resolveMaxCrashes(),
-                seeds == null ? defaultSeeds : seeds.stream().distinct().toList(),
-                requests,
-                scope.createFilter(spec == null ? OfferedKinds.EMULATED : spec.getOfferedKinds()),
-                mode,
-                packing,
-                confirmCount,
-                auditCount,
-                classBy.stream().distinct().sorted().toList(),
-                List.of(),
-                searchWorkerCount);
+        if (avoidsProbes && mode == SearchOptions.Mode.INFERRED) {
+            throw new InputException("--search inferred needs probes; remove --no-probes");
+        }
+        SearchOptions options = new SearchOptions(
+                        scope.resolveMaxFaults(),
+                        scope.resolveMaxCrashes(),
+                        seeds == null ? defaultSeeds : seeds.stream().distinct().toList(),
+                        requests,
+                        scope.createFilter(spec == null ? OfferedKinds.EMULATED : spec.getOfferedKinds()),
+                        mode,
+                        packing,
+                        confirmCount,
+                        auditCount,
+                        classBy.stream().distinct().sorted().toList(),
+                        List.of(),
+                        searchWorkerCount)
+                .withAuditBudget(getAuditBudgetMs(spec));
+        return avoidsProbes ? options.withoutProbes() : options;
+    }
+
+    /** Only the promises of a command can be false. The audit gets at most a quarter of {@code --max-duration}. */
+    private long getAuditBudgetMs(@Nullable TargetSpec spec) {
+        if (explicitAuditCount != null || !(spec == null || spec instanceof TargetSpec.Command)) {
+            return 0;
+        }
+        return maxDuration == null ? AUDIT_BUDGET_MS : Math.min(AUDIT_BUDGET_MS, getMaxDurationMs() / 4);
     }
 
     /** Returns a definition that still needs its target and submission key. */

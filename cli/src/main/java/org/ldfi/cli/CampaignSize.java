@@ -169,7 +169,8 @@ record CampaignSize(
                 checked.judgement(),
                 points,
                 runMs,
-                TargetProfile.of(evidence, checked, target.offersProbes(), options.filter()));
+                TargetProfile.of(
+                        evidence, checked, target.offersProbes() && !options.avoidsProbes(), options.filter()));
     }
 
     private static double countCombinations(long itemCount, int chosenCount) {

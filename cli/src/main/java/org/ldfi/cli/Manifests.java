@@ -37,7 +37,8 @@ final class Manifests {
                 .setSearchOptions(expandRequests(definition.getSearchOptions())
                         .clearWorkerCount()
                         .clearWarmStart()
-                        .clearWarmProbes());
+                        .clearWarmProbes()
+                        .clearAuditBudgetMs());
         if (isPinnedByContent(target.getSpecification())) {
             identity.getTargetBuilder().setDigest(target.getDigest());
         } else {

@@ -21,6 +21,8 @@ import org.ldfi.model.Request;
  * @param warmStart experiments of an earlier campaign, which are run again as first guesses
  * @param workerCount the number of workers at submission, which sizes packs and solver jobs
  * @param warmProbes the probe plans of the same earlier campaign
+ * @param auditBudgetMs the time for auditing more than {@code auditCount} sets, if experiments are cheap; 0 for none
+ * @param avoidsProbes whether the search only injects faults, even if the target offers probes
  */
 public record SearchOptions(
         int maxFaults,
@@ -35,7 +37,9 @@ public record SearchOptions(
         List<String> classBy,
         List<Experiment> warmStart,
         int workerCount,
-        List<ByteString> warmProbes) {
+        List<ByteString> warmProbes,
+        long auditBudgetMs,
+        boolean avoidsProbes) {
     /** The reasoning that the search may use. */
     public enum Mode {
         GUARDED,
@@ -51,7 +55,7 @@ public record SearchOptions(
         OFF
     }
 
-    /** Creates options with no {@code warmProbes}. */
+    /** Creates options with no {@code warmProbes} and no {@code auditBudgetMs}, which allow probes. */
     public SearchOptions(
             int maxFaults,
             int maxCrashes,
@@ -78,7 +82,9 @@ public record SearchOptions(
                 classBy,
                 warmStart,
                 workerCount,
-                List.of());
+                List.of(),
+                0,
+                false);
     }
 
     /** Returns the experiment whose answer gives the {@link TargetProfile}. */
@@ -113,6 +119,46 @@ public record SearchOptions(
                 classBy,
                 experiments,
                 workerCount,
-                probePlans);
+                probePlans,
+                auditBudgetMs,
+                avoidsProbes);
+    }
+
+    public SearchOptions withAuditBudget(long budgetMs) {
+        return new SearchOptions(
+                maxFaults,
+                maxCrashes,
+                seeds,
+                requests,
+                filter,
+                mode,
+                packing,
+                confirmCount,
+                auditCount,
+                classBy,
+                warmStart,
+                workerCount,
+                warmProbes,
+                budgetMs,
+                avoidsProbes);
+    }
+
+    public SearchOptions withoutProbes() {
+        return new SearchOptions(
+                maxFaults,
+                maxCrashes,
+                seeds,
+                requests,
+                filter,
+                mode,
+                packing,
+                confirmCount,
+                auditCount,
+                classBy,
+                warmStart,
+                workerCount,
+                warmProbes,
+                auditBudgetMs,
+                true);
     }
 }

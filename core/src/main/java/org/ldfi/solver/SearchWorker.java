@@ -89,7 +89,7 @@ public final class SearchWorker {
             Evidence evidence = experiment.faults().size() > options.maxFaults()
                     ? target.runExploratory(experiment)
                     : purpose == Purpose.PACK ? target.runTentative(experiment) : target.run(experiment);
-            return new TargetAnswer.WholeRun(evidence, target.offersProbes());
+            return new TargetAnswer.WholeRun(evidence, target.offersProbes() && !options.avoidsProbes());
         }
         Probe probe = strategy.createProbe(experiment);
         long planDigest = strategy.getPlanDigest();

@@ -56,6 +56,8 @@ public final class SolverCodec {
                         .toList())
                 .setWorkerCount(options.workerCount())
                 .addAllWarmProbes(options.warmProbes())
+                .setAuditBudgetMs(options.auditBudgetMs())
+                .setAvoidsProbes(options.avoidsProbes())
                 .build();
     }
 
@@ -93,7 +95,9 @@ public final class SolverCodec {
                         .map(SolverCodec::decodeExperiment)
                         .toList(),
                 message.getWorkerCount(),
-                List.copyOf(message.getWarmProbesList()));
+                List.copyOf(message.getWarmProbesList()),
+                message.getAuditBudgetMs(),
+                message.getAvoidsProbes());
     }
 
     public static TaskMessage encodeTask(Task task) {

@@ -41,6 +41,11 @@ public interface StrategyContext {
     /** Returns the workers that this search can count on now: all of them, divided by the running campaigns. */
     int getWorkerShare();
 
+    /** Returns the further runs of the last audit. The first call chooses them, from the results so far. */
+    default AuditExtension chooseAuditExtension() {
+        return AuditExtension.NONE;
+    }
+
     /** Returns the runs that have been requested and have no result yet, with the confirmations of all reported sets. */
     default int countOpenRuns() {
         return 0;

@@ -26,6 +26,7 @@ final class StrategyHost implements StrategyContext {
     private final NoteTable notes;
     private final Conclusions conclusions;
     private final RunRequests requests;
+    private final AuditBudget auditBudget;
     private final boolean isMesh;
     private final List<ByteString> deltas = new ArrayList<>();
 
@@ -53,6 +54,7 @@ final class StrategyHost implements StrategyContext {
         this.notes = notes;
         this.conclusions = conclusions;
         this.requests = new RunRequests(experiments, tasks, deltas::size);
+        this.auditBudget = new AuditBudget(options.auditBudgetMs());
         this.mode = options.mode();
         this.workerShare = options.workerCount();
     }
@@ -89,6 +91,7 @@ final class StrategyHost implements StrategyContext {
 
     /** Passes the result of the open task {@code run} to the strategy, unless it has had one for that experiment. */
     void deliverResult(Task.Run run, TaskResult.Ran result) {
+        auditBudget.recordExperiment(result.elapsedMs());
         if (profile == null && run.experiment().equals(options.createProfileRun())) {
             profile = Objects.requireNonNullElse(result.profile(), TargetProfile.UNANSWERED);
         }
@@ -222,6 +225,11 @@ final class StrategyHost implements StrategyContext {
     @Override
     public int getWorkerShare() {
         return workerShare;
+    }
+
+    @Override
+    public AuditExtension chooseAuditExtension() {
+        return auditBudget.chooseExtension(workerShare, tasks.countRemainingExperiments() - countOpenRuns());
     }
 
     @Override

@@ -46,6 +46,11 @@ final class TaskTable {
         }
     }
 
+    /** Returns the part of the budget that no experiment has been charged for. */
+    long countRemainingExperiments() {
+        return maxExperiments - chargedRowCount;
+    }
+
     void setMaxExperiments(long maxExperiments) {
         this.maxExperiments = maxExperiments;
     }

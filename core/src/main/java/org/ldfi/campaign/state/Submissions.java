@@ -100,6 +100,7 @@ public final class Submissions {
                 .clearWorkerCount()
                 .clearWarmStart()
                 .clearWarmProbes()
+                .clearAuditBudgetMs()
                 .clearPacking()
                 .build();
     }

@@ -1,11 +1,25 @@
 package org.ldfi.solver.guarded;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.solver.PassingSets;
 
 /** Samples sets that derive success, so that their runs can be compared with their derivations. */
 final class AuditSampler {
@@ -16,6 +30,60 @@ final class AuditSampler {
     private static final int MIN_TRIED_SAMPLE_COUNT = 100;
 
     private AuditSampler() {}
+
+    /** Adds every passing set for each distinct request, and returns true; or adds nothing if they exceed {@code maxCount}. */
+    static boolean listAllSets(Workspace workspace, int maxCount, AnswerBuilder answer) {
+        if (maxCount == 0) {
+            return false;
+        }
+        Map<Integer, List<FaultSet>> setsByRequestIndex = new LinkedHashMap<>();
+        Map<Fault, Integer> faultNumbers = new HashMap<>();
+        int remainingCount = maxCount;
+        for (BitSet members : workspace.domain.classes()) {
+            int classIndex = workspace.findClass(members.nextSetBit(0));
+            Set<Request> seenRequests = new HashSet<>();
+            int[] requestIndexes = members.stream()
+                    .filter(index -> seenRequests.add(
+                            workspace.options.requests().get(index).projectAttributes(workspace.options.classBy())))
+                    .toArray();
+            Optional<List<FaultSet>> sets = PassingSets.listSets(
+                    workspace.options,
+                    remainingCount / requestIndexes.length,
+                    faults -> listReachedFaults(workspace, classIndex, faults, faultNumbers));
+            if (sets.isEmpty()) {
+                return false;
+            }
+            remainingCount -= sets.get().size() * requestIndexes.length;
+            Arrays.stream(requestIndexes).forEach(index -> setsByRequestIndex.put(index, sets.get()));
+        }
+        setsByRequestIndex.forEach((requestIndex, sets) ->
+                sets.forEach(faults -> answer.addRun(workspace, requestIndex, toNumbers(faults, faultNumbers))));
+        return true;
+    }
+
+    /** Returns nothing unless {@code faults} derives success. It adds the reached faults to {@code faultNumbers}. */
+    private static Optional<List<Fault>> listReachedFaults(
+            Workspace workspace, int classIndex, FaultSet faults, Map<Fault, Integer> faultNumbers) {
+        workspace.scenario.replaceInjected(toNumbers(faults, faultNumbers));
+        Derivation run = workspace.deriveRun(classIndex);
+        if (!run.isPass()) {
+            return Optional.empty();
+        }
+        List<Fault> reachedFaults = new ArrayList<>();
+        if (faults.size() < workspace.options.maxFaults()) {
+            for (int number : workspace.listReachedFaults(run, workspace.sites.getRoot())) {
+                Fault fault = workspace.sites.toFault(number);
+                faultNumbers.put(fault, number);
+                reachedFaults.add(fault);
+            }
+        }
+        return Optional.of(reachedFaults);
+    }
+
+    private static IntList toNumbers(FaultSet faults, Map<Fault, Integer> faultNumbers) {
+        return IntArrayList.toList(
+                faults.faults().stream().mapToInt(fault -> Objects.requireNonNull(faultNumbers.get(fault))));
+    }
 
     /** Adds up to {@code count} distinct sets of {@code size} faults, each reached by the run of those before it. */
     static void sampleSets(Workspace workspace, int size, int count, SplittableRandom random, AnswerBuilder answer) {

@@ -18,6 +18,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
+import org.ldfi.solver.AuditExtension;
 import org.ldfi.solver.Handover;
 import org.ldfi.solver.ProofProgress;
 import org.ldfi.solver.Purpose;
@@ -308,8 +309,16 @@ public final class GuardedStrategy implements Strategy {
     private void askForAudits(int size) {
         while (auditedSize < size) {
             auditedSize++;
-            askQuestion(new Question.Audit(auditedSize, auditedSize > determinedSize), false);
+            askForAudit(auditedSize);
         }
+    }
+
+    private void askForAudit(int size) {
+        boolean isEarly = size > determinedSize;
+        AuditExtension extension = size == options.maxFaults() ? context.chooseAuditExtension() : AuditExtension.NONE;
+        // A list of every set is complete only once none of them reaches a hypothesis.
+        shortAuditSizes.set(size, isEarly && !extension.equals(AuditExtension.NONE));
+        askQuestion(new Question.Audit(size, isEarly, isEarly ? AuditExtension.NONE : extension), false);
     }
 
     private boolean isOpen(Predicate<Question> isSelected) {
@@ -359,8 +368,7 @@ public final class GuardedStrategy implements Strategy {
 
     private void repeatShortAudit(int size) {
         if (shortAuditSizes.get(size) && size <= determinedSize) {
-            shortAuditSizes.clear(size);
-            askQuestion(new Question.Audit(size, false), false);
+            askForAudit(size);
         }
     }
 

@@ -249,12 +249,15 @@ final class JobPlanner {
             return openEnumeration(enumeration, template.setKind(JobKind.ENUMERATE));
         }
         int partCount = countRuleParts();
-        if (question instanceof Question.Audit) {
+        if (question instanceof Question.Audit audit) {
             // Smaller sizes get a smaller audit, since each is a verdict too.
             template.setKind(JobKind.AUDIT)
+                    .setMaxListedCount(audit.extension().maxListedCount())
                     .setSampleCount(
                             question.size() == options.maxFaults()
-                                    ? options.auditCount()
+                                    ? Math.max(
+                                            options.auditCount(),
+                                            audit.extension().sampleCount())
                                     : (options.auditCount() + 9) / 10);
         } else if (question instanceof Question.Prove) {
             partCount = question.size() <= 1 ? 1 : partCount;

@@ -66,7 +66,9 @@ final class JobSolver {
         switch (job.getKind()) {
             case AUDIT -> {
                 int count = (job.getSampleCount() + workspace.domain.index()) / domainCount;
-                AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
+                if (!AuditSampler.listAllSets(workspace, job.getMaxListedCount() / domainCount, answer)) {
+                    AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
+                }
             }
             case ENUMERATE -> {
                 if (job.getSubproblem().getFamiliesCount() > 0 || FamilySolver.canSolve(workspace, job)) {

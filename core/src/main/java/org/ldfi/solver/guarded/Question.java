@@ -1,6 +1,7 @@
 package org.ldfi.solver.guarded;
 
 import org.jspecify.annotations.Nullable;
+import org.ldfi.solver.AuditExtension;
 
 /** What one {@link JobBatch} answers, about the sets of at most {@link #size} faults, at one lineage version. */
 sealed interface Question {
@@ -40,6 +41,7 @@ sealed interface Question {
     /** Which sets that derive success shall run, to check the target's promises?
      *
      * @param isEarly whether some sets of this size may still reach a hypothesis
+     * @param extension what replaces the sample of {@code --audit}, if it is larger
      */
-    record Audit(int size, boolean isEarly) implements Question {}
+    record Audit(int size, boolean isEarly, AuditExtension extension) implements Question {}
 }

@@ -16,6 +16,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
+import org.ldfi.solver.AuditExtension;
 import org.ldfi.solver.Handover;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
@@ -141,7 +142,11 @@ public final class InferredStrategy implements Strategy {
             context.requestHandover(
                     new Handover.FailedModel("the learned model cannot be searched " + search.getNotices()));
         } else if (search.getStatus() == Search.Status.COMPLETE) {
-            publishDelta(Delta.newBuilder().setModelSets(modelSearch.finishSearch()));
+            AuditExtension extension = context.chooseAuditExtension();
+            publishDelta(Delta.newBuilder()
+                    .setModelSets(modelSearch.finishSearch())
+                    .setMaxListedCount(extension.maxListedCount() / seeds.size())
+                    .setSampleCount(extension.sampleCount() / seeds.size()));
             modelSearch = null;
             requestPlan();
         }

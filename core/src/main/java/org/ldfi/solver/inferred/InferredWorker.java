@@ -15,6 +15,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.Probe;
 import org.ldfi.model.TargetException;
 import org.ldfi.model.TraceNode;
+import org.ldfi.solver.AuditExtension;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
@@ -66,7 +67,8 @@ public final class InferredWorker implements StrategyWorker {
                 .getProbesList()
                 .forEach(probe -> current.acceptObservation(probe.getProbeId(), probe.getObservation()));
         if (delta.hasModelSets()) {
-            current.acceptModelSets(delta.getModelSets());
+            current.acceptModelSets(
+                    delta.getModelSets(), new AuditExtension(delta.getMaxListedCount(), delta.getSampleCount()));
         } else if (delta.hasNextPlan()) {
             runningProbes.clear();
             planNumber = delta.getNextPlan();

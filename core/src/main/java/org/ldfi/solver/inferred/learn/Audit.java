@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -14,6 +15,9 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
+import org.ldfi.model.Results;
+import org.ldfi.solver.AuditExtension;
+import org.ldfi.solver.PassingSets;
 import org.ldfi.solver.inferred.model.Execution;
 import org.ldfi.solver.inferred.model.Script;
 import org.ldfi.solver.inferred.model.Simulation;
@@ -37,6 +41,7 @@ final class Audit implements Stage {
     private final Corrections corrections;
     private final Set<Script> pendingRuns = new LinkedHashSet<>();
     private int auditedClassCount;
+    private boolean isExtended;
 
     Audit(Knowledge knowledge, RequestClasses classes, Corrections corrections) {
         this.knowledge = knowledge;
@@ -50,11 +55,7 @@ final class Audit implements Stage {
         if (auditedClassCount < classCount) {
             auditedClassCount = classCount;
             int count = Math.max(MIN_RUN_COUNT, knowledge.options.auditCount() * RUN_FACTOR);
-            long seed = new SplittableRandom(classCount).nextLong();
-            pendingRuns.addAll(IntStream.range(0, classCount + count)
-                    .parallel()
-                    .mapToObj(index -> drawRun(new SplittableRandom(seed + index), index))
-                    .toList());
+            pendingRuns.addAll(drawRuns(classCount, classCount + count));
             Request request = classes.getRequest(0);
             List<Fault> points = listPoints(Simulation.predictScript(classes.createRun(request, FaultSet.EMPTY)));
             if (points.size() <= MAX_SINGLE_FAULT_COUNT) {
@@ -64,6 +65,55 @@ final class Audit implements Stage {
         // A run is compared only up to its first difference, so it is repeated when that has been explained.
         addRuns(round, List.copyOf(pendingRuns), pendingRuns::add);
         pendingRuns.clear();
+    }
+
+    /**
+     * Adds the runs of {@code extension}, once. If those are all sets, a contradiction ends the inference, since the
+     * whole-run search costs no more. Otherwise it calls {@code onContradiction}.
+     */
+    void planExtension(Round round, AuditExtension extension, Runnable onContradiction) {
+        if (isExtended || extension.equals(AuditExtension.NONE)) {
+            return;
+        }
+        isExtended = true;
+        Optional<List<Script>> allRuns = listAllRuns(extension.maxListedCount());
+        if (allRuns.isPresent()) {
+            addRuns(round, allRuns.get(), run -> {
+                throw new ModelException("the run of [" + run.invocation().faults() + "] differs from its prediction");
+            });
+        } else {
+            addRuns(round, drawRuns(0, extension.sampleCount()), run -> {
+                pendingRuns.add(run);
+                onContradiction.run();
+            });
+        }
+    }
+
+    private Optional<List<Script>> listAllRuns(int maxCount) {
+        List<Script> runs = new ArrayList<>();
+        for (int group = 0; group < classes.getGroupCount(); group++) {
+            Request request = classes.getRequest(group);
+            Optional<List<FaultSet>> sets =
+                    PassingSets.listSets(knowledge.options, maxCount / classes.getGroupCount(), faults -> {
+                        Execution execution = Simulation.predictScript(classes.createRun(request, faults));
+                        return execution.getValue().equals(Results.PASS)
+                                ? Optional.of(listPoints(execution))
+                                : Optional.empty();
+                    });
+            if (sets.isEmpty()) {
+                return Optional.empty();
+            }
+            sets.get().forEach(faults -> runs.add(classes.createRun(request, faults)));
+        }
+        return Optional.of(runs);
+    }
+
+    private List<Script> drawRuns(long randomSeed, int count) {
+        long firstSeed = new SplittableRandom(randomSeed).nextLong();
+        return IntStream.range(0, count)
+                .parallel()
+                .mapToObj(index -> drawRun(new SplittableRandom(firstSeed + index), index))
+                .toList();
     }
 
     /** Adds whole runs. {@code onContradiction} gets those that differ from their predictions. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.solver.AuditExtension;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.inferred.proto.FailingSets;
@@ -45,6 +46,7 @@ public final class Learner {
     private int modelSearchCount;
     private boolean hasUnansweredProbe;
     private boolean isCovering;
+    private AuditExtension auditExtension = AuditExtension.NONE;
     private @Nullable ModelTarget model;
     private @Nullable Verification verification;
 
@@ -92,8 +94,9 @@ public final class Learner {
         }
     }
 
-    /** Takes the failing sets of the model, which the last plan asked for. */
-    public void acceptModelSets(FailingSets sets) {
+    /** Takes the failing sets of the model, which the last plan asked for, and the size of the last audit. */
+    public void acceptModelSets(FailingSets sets, AuditExtension extension) {
+        auditExtension = extension;
         verification = new Verification(classes, getModel(), sets);
     }
 
@@ -123,6 +126,9 @@ public final class Learner {
         Verification pending = verification;
         if (pending != null && !pending.isContradicted()) {
             pending.planQueries(round, audit);
+            if (round.getProbeCount() == 0 && isCovering) {
+                audit.planExtension(round, auditExtension, pending::markContradicted);
+            }
             if (round.getProbeCount() > 0) {
                 plan.setProbes(describeProbes());
                 return;

@@ -58,6 +58,10 @@ final class Verification {
     }
 
     /** Returns whether a run has differed from its prediction, so that the model must be corrected and searched again. */
+    void markContradicted() {
+        isContradicted = true;
+    }
+
     boolean isContradicted() {
         return isContradicted;
     }
@@ -71,7 +75,7 @@ final class Verification {
                     .values()
                     .forEach(sets -> drawSample(sets)
                             .forEach(set -> addSubsets(classes.getRequest(getFirstGroup(set)), set.faults(), runs)));
-            audit.addRuns(round, List.copyOf(runs), run -> isContradicted = true);
+            audit.addRuns(round, List.copyOf(runs), run -> markContradicted());
         }
     }
 
