@@ -85,7 +85,7 @@ class InferredTargetTest {
         Path monday = directory.resolve("monday");
         Path tuesday = directory.resolve("tuesday");
         String command = "python3 '" + STOREFRONT + "'";
-        runLdfi("run", "--target-command", command, "--search", "inferred", "--workers", 2, "-o", monday)
+        runLdfi("run", "--target-command", command, "--search", "inferred", "--audit=100", "--workers", 2, "-o", monday)
                 .assertExitCode(ExitCode.FINDINGS);
 
         CommandResult second = runLdfi(
@@ -96,6 +96,7 @@ class InferredTargetTest {
                 "inferred",
                 "--workers",
                 2,
+                "--audit=100",
                 "-o",
                 tuesday,
                 "--baseline",

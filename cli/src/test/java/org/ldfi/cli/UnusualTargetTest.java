@@ -26,7 +26,7 @@ class UnusualTargetTest {
         String command = "PYTHONPATH='" + storefront.getParent() + "' python3 '" + script + "'";
         Path output = directory.resolve("output");
 
-        runLdfi("run", "--target-command", command, "--search", "inferred", "--workers", 2, "-o", output)
+        runLdfi("run", "--audit=100", "--target-command", command, "--search", "inferred", "--workers", 2, "-o", output)
                 .assertExitCode(ExitCode.FINDINGS);
 
         assertThat(CampaignDirectory.open(output).readResult().scope().search()).isEqualTo("inferred");
