@@ -28,7 +28,7 @@ final class NonNullIntrospector extends JacksonAnnotationIntrospector {
             Experiment.class,
             Set.of("probeId"),
             SearchOptions.class,
-            Set.of("warmProbes"));
+            Set.of("warmProbes", "auditBudgetMs", "avoidsProbes"));
 
     @Override
     public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {
