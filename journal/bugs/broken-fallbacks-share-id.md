@@ -1,4 +1,4 @@
-# Two broken fallbacks shared a finding id (open)
+# Two broken fallbacks shared a finding id
 
 Found by an independent model tester.
 
@@ -16,3 +16,5 @@ It also missed fallbacks that time out or close the connection. No fix was writt
 Blaming each failed call after the faulted one would put an optional call that always fails into every id.
 
 **Tests.** The expected failures are `FailedResponsesIT.twoBrokenFallbacksOfOneCallAreTwoFindings` and `AcceptanceScopeTest.acceptedBrokenFallbackOfACommandDoesNotCoverAnother`.
+
+**Closed for the build.** The ids are unchanged, but fault sets and symptoms now decide the exit code (../acceptance-pins.md). `PinnedAcceptancesTest` replaces the expected failures on ids.

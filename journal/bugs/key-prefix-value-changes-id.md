@@ -16,3 +16,5 @@ Found by an independent model tester.
 
 **Limits.** `alice:17` still has an id for each user, and so does a name that is no attribute (an expected failure in `TableNamesTest`). If an attribute selects between `cart:items` and `price:items`,
 they have one table (an expected failure too).
+
+**Closed for the build.** Pins compare the keys (../acceptance-pins.md). `PinnedAcceptancesIT` replaces those expected failures.

@@ -1,4 +1,4 @@
-# A mask of a path segment covers constant paths too (open)
+# A mask of a path segment covers constant paths too
 
 Found by a model developer, while fixing [padded query values](padded-query-value.md).
 
@@ -10,3 +10,5 @@ Found by a model developer, while fixing [padded query values](padded-query-valu
 disagree. Sparing words leaves some random ids unmasked, and stored findings on `items._@2` would no longer replay.
 
 **Test.** `CallNamesIT.aMaskOfAPathSegmentSparesAConstantPath` is expected to fail.
+
+**Closed for the build.** The ids are unchanged, but fault sets and symptoms now decide the exit code (../acceptance-pins.md). `PinnedAcceptancesIT` replaces the expected failures on ids.

@@ -1,4 +1,4 @@
-# Two `new` findings after a night of the inferred search (open)
+# Two `new` findings after a night of the inferred search
 
 Found by a model, with a generated mesh.
 
@@ -10,3 +10,5 @@ Found by a model, with a generated mesh.
 would then cover a removed retry of the same call, since both have one whole-run id.
 
 **Test.** `DistinctDefectsTest.spentRetryBudgetHasOneIdInBothSearches` is the expected failure.
+
+**Closed for the build.** The ids are unchanged, but fault sets and symptoms now decide the exit code (../acceptance-pins.md). `PinnedAcceptancesTest` replaces the expected failures on ids.

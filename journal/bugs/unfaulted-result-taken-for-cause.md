@@ -15,3 +15,5 @@ rejected, since they race.
 
 **Cost.** Such findings get new ids, with the old one as a former id. **Open:** structured evidence, whose causes lineage derives for whole families of sets
 without their faults, and a run whose faulted calls all recover. See `ReportKnownIssuesTest.resultOfEveryRunIsNoOriginAfterARecoveredFault`.
+
+**Closed for the build.** The ids are unchanged, but fault sets and symptoms now decide the exit code (../acceptance-pins.md). `PinnedAcceptancesTest` replaces the expected failures on ids.

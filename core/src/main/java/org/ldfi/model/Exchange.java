@@ -7,9 +7,9 @@ package org.ldfi.model;
  * @param caller the service that sent the request; empty for the client
  * @param method the HTTP method, or the name of a command of another protocol
  * @param target the path and query; empty if the protocol has none
- * @param requestBody the start of the body, as text; kept only for a step of the client
+ * @param requestBody for a step of the client, the start of the body; for a database command, its statement or key without values
  * @param result the status, or why there is no response
- * @param responseBody as {@code requestBody}
+ * @param responseBody for a step of the client, the start of the body
  */
 public record Exchange(
         String attemptPath,

@@ -2,6 +2,7 @@ package org.ldfi.report.compare;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ import org.ldfi.solver.diagram.SetLabel;
 public final class CampaignProfiles {
     private static final int MAX_SET_COUNT = 8;
     private static final int MAX_RUN_COUNT = 16;
+    private static final int MAX_FAULTED_SET_COUNT = 10_000;
 
     private final CampaignDirectory directory;
     private final CampaignResult result;
@@ -75,6 +77,7 @@ public final class CampaignProfiles {
                 finding.faults().size() - 1, sets == null ? 0 : Objects.requireNonNullElse(result.completeUpTo(), 0));
         Symptoms.Run example = Symptoms.Run.of(finding.faults(), finding.request(), finding.reason());
         Cause cause = finding.cause();
+        Optional<Diagnosis> diagnosis = diagnoses.findDiagnosis(finding);
         return new FindingProfile(
                 finding.id(),
                 cause.refine(cause.service(), CommandTables.removeTables(cause), cause.mechanism())
@@ -86,12 +89,52 @@ public final class CampaignProfiles {
                 new Symptoms(
                         example,
                         runsById.getOrDefault(finding.id(), List.of(example)),
-                        diagnoses
-                                .findDiagnosis(finding)
+                        diagnosis
                                 .map(Diagnosis::root)
                                 .map(root -> Symptoms.Calls.of(root, finding.request()))
-                                .orElse(null)),
+                                .orElse(null),
+                        diagnosis
+                                .filter(any -> finding.runsOnRealServices())
+                                .map(found -> createFaultedCalls(finding, found))
+                                .orElse(FaultedCalls.UNKNOWN)),
                 sets == null ? FindingSets.of(finding.faults()) : sets);
+    }
+
+    private FaultedCalls createFaultedCalls(FindingRecord finding, Diagnosis diagnosis) {
+        FindingSets ownSets = FindingSets.of(directory
+                .readFailingSets()
+                .filterLabels(label -> label.findingId().equals(finding.id())
+                        && label.matchesRequest(finding.seed(), finding.requestIndex())));
+        Set<String> unaffectedRequests =
+                new TreeSet<>(result.stopReason() == StopReason.COMPLETE ? requestDigests : List.of());
+        collectAffectedRequests(finding).stream().mapToObj(requestDigests::get).forEach(unaffectedRequests::remove);
+        return FaultedCalls.of(
+                finding, diagnosis, ownSets.listSmallestSets(MAX_FAULTED_SET_COUNT), List.copyOf(unaffectedRequests));
+    }
+
+    /** Returns the indexes of the requests that a set of {@code finding} fails. */
+    private BitSet collectAffectedRequests(FindingRecord finding) {
+        BitSet indexes = new BitSet();
+        directory
+                .readFailingSets()
+                .filterLabels(label -> label.findingId().equals(finding.id()))
+                .countSets((label, size, count) -> indexes.or(label.requests()));
+        return indexes;
+    }
+
+    /** Returns a clause on a request that {@code finding} affects, and that each known profile lists as unaffected. */
+    private Optional<String> findNewRequest(FindingRecord finding, List<FindingProfile> knownProfiles) {
+        List<List<String>> digestLists = knownProfiles.stream()
+                .map(known -> known.symptoms().faultedCalls().unaffectedRequests())
+                .toList();
+        if (digestLists.stream().anyMatch(List::isEmpty)) {
+            return Optional.empty();
+        }
+        return collectAffectedRequests(finding).stream()
+                .filter(index -> digestLists.stream().allMatch(digests -> digests.contains(requestDigests.get(index))))
+                .mapToObj(index -> "it now also fails the request "
+                        + SymptomText.maskCredentials(getRequests().get(index)))
+                .findFirst();
     }
 
     /** Halves the ids in each step, since one pass over the whole diagram for each finding would take quadratic time. */
@@ -209,7 +252,8 @@ public final class CampaignProfiles {
                                     .flatMap(any -> selectSetsOfKnownRequests(finding, matches)
                                             .findUncoveredSet(knownSets, isCompared));
                 })
-                .map(set -> set.size() == 0 ? "it now fails without a fault" : "it now also fails under " + set);
+                .map(set -> set.size() == 0 ? "it now fails without a fault" : "it now also fails under " + set)
+                .or(() -> findNewRequest(finding, matches));
     }
 
     /** Returns the sets of {@code finding} for the seed and request of each known profile's own run. */

@@ -21,7 +21,7 @@ public record FindingProfile(
         Symptoms symptoms,
         FindingSets sets) {
 
-    /** Returns whether another search, or a request's data in a key, can explain that the two findings have different ids. */
+    /** Returns whether another search, or data in a key, can explain that the two findings have different ids. */
     boolean mayShareDefect(FindingProfile other) {
         Symptoms.Run example = symptoms.example();
         return !id.equals(other.id)
@@ -29,7 +29,7 @@ public record FindingProfile(
                 && !other.symptoms.example().faults().isEmpty()
                 && (isInferred() != other.isInferred()
                         || (idWithoutTables.equals(other.idWithoutTables)
-                                && !example.hasSameRequest(other.symptoms.example())))
+                                && symptoms.faultedCalls().matchesCalls(other.symptoms.faultedCalls())))
                 && example.hasSameTemplate(other.symptoms.example());
     }
 

@@ -31,6 +31,10 @@ import org.ldfi.solver.diagram.UncoveredSetSearch.KeyedSets;
 
 /** The minimal failing sets of one finding, for any seed and request. Its JSON form is the compressed diagram in Base64. */
 public final class FindingSets {
+    /** The attempts of one call differ only in their numbers, so this order is numeric. */
+    static final Comparator<String> ATTEMPT_ORDER =
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
     private static final SetLabel LABEL = new SetLabel(0, BitSet.valueOf(new long[] {1}), "", false);
 
     private final FailingSetDiagram diagram;
@@ -111,13 +115,12 @@ public final class FindingSets {
     }
 
     private Function<Fault, String> createRankedKeys() {
-        // The attempts of one call differ only in their numbers, so this order is numeric.
-        Comparator<String> order = Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
         Map<String, TreeSet<String>> attemptsByKey = diagram.getFaults().stream()
                 .collect(Collectors.groupingBy(
                         FindingSets::toKey,
                         Collectors.mapping(
-                                FindingSets::getAttemptName, Collectors.toCollection(() -> new TreeSet<>(order)))));
+                                FindingSets::getAttemptName,
+                                Collectors.toCollection(() -> new TreeSet<>(ATTEMPT_ORDER)))));
         return fault -> toKey(fault) + "@"
                 + Objects.requireNonNull(attemptsByKey.get(toKey(fault)))
                         .headSet(getAttemptName(fault))
@@ -138,11 +141,16 @@ public final class FindingSets {
             return kind.getLabel() + ":" + SpanNames.getServiceName(fault.subject());
         }
         return kind.isOnAttempt()
-                ? kind.getLabel() + ":" + SpanNames.getCallName(getAttemptName(fault))
+                ? kind.getLabel() + ":" + maskReplica(SpanNames.getCallName(getAttemptName(fault)))
                         + (kind == FaultKind.CRASH_MID_RESPONSE
                                 ? ""
                                 : fault.subject().substring(fault.getLocation().length()))
                 : fault.getId();
+    }
+
+    /** Removes the replica's index from the name of a command, such as {@code cache.0.tcp.get}. */
+    static String maskReplica(String callName) {
+        return callName.replaceFirst("\\.\\d+\\.tcp\\.", "._.tcp.");
     }
 
     static String toKey(FaultSet faults) {

@@ -28,7 +28,7 @@ import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.diagram.SetLabel;
 
 /**
- * Recognizes the findings that a baseline holds under other ids, because an earlier release or another search gave them other
+ * Recognizes the findings that a baseline holds under other ids, because an earlier release gave them other
  * causes. Several defects can share a former id, so a match also needs a common fault set.
  */
 final class FormerIds {
@@ -64,10 +64,9 @@ final class FormerIds {
      * Returns, by the id of each current finding that has any, the other ids under which {@code earlierFindings} holds its defect.
      */
     Map<String, List<String>> findFormerIds(List<FindingRecord> earlierFindings, CampaignDirectory current) {
-        boolean hasOtherSearch = baseline != null && isInferred(baseline) != isInferred(current);
         MaskedNames names = MaskedNames.read(current);
         Map<FindingRecord, List<FindingRecord>> candidates = findCandidates(
-                earlierFindings, names.addFormerIds(current.readResult().findings(), earlierFindings), hasOtherSearch);
+                earlierFindings, names.addFormerIds(current.readResult().findings(), earlierFindings));
         BiPredicate<FindingRecord, FindingRecord> sharesSet = baseline == null || candidates.isEmpty()
                 ? (earlier, finding) -> false
                 : compareSets(baseline, current, names);
@@ -114,7 +113,7 @@ final class FormerIds {
     }
 
     private static Map<FindingRecord, List<FindingRecord>> findCandidates(
-            List<FindingRecord> earlierFindings, List<FindingRecord> findings, boolean hasOtherSearch) {
+            List<FindingRecord> earlierFindings, List<FindingRecord> findings) {
         Map<String, List<FindingRecord>> earlierByAnyId = earlierFindings.stream()
                 .flatMap(earlier -> streamIds(earlier).map(id -> Map.entry(id, earlier)))
                 .collect(Collectors.groupingBy(
@@ -126,8 +125,7 @@ final class FormerIds {
                     .filter(Objects::nonNull)
                     .flatMap(List::stream)
                     .distinct()
-                    .filter(earlier -> isSuccessor(earlier, finding)
-                            || (hasOtherSearch && (hasFormerId(finding, earlier) || hasFormerId(earlier, finding))))
+                    .filter(earlier -> isSuccessor(earlier, finding))
                     .filter(earlier -> !hasNewCounter(earlier, finding, earlierFindings))
                     .toList();
             if (!matches.isEmpty()) {
@@ -201,9 +199,5 @@ final class FormerIds {
 
     static Stream<String> streamIds(FindingRecord finding) {
         return Stream.concat(Stream.of(finding.id()), finding.cause().listFormerIds().stream());
-    }
-
-    private static boolean isInferred(CampaignDirectory directory) {
-        return directory.readResult().scope().search().equals("inferred");
     }
 }

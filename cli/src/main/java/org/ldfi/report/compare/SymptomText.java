@@ -34,7 +34,7 @@ final class SymptomText {
         String masked = Credentials.replaceValues(text, value -> MASK);
         for (String value : request.attributes().values()) {
             if (!value.isBlank()) {
-                masked = masked.replaceAll("(?<!\\w)" + Pattern.quote(value) + "(?!\\w)", MASK);
+                masked = masked.replaceAll("(?i)(?<!\\w)" + Pattern.quote(value) + "(?!\\w)", MASK);
             }
         }
         String source = masked;
@@ -66,9 +66,14 @@ final class SymptomText {
 
     /** Returns a digest of the attributes of {@code request} that are not credentials. */
     static String computeRequestDigest(Request request) {
+        return RerunTable.computeRequestId(new Request(maskCredentials(request)));
+    }
+
+    /** Returns the attributes of {@code request}, with each credential masked. */
+    static Map<String, String> maskCredentials(Request request) {
         Map<String, String> attributes = new TreeMap<>(request.attributes());
         attributes.replaceAll((name, value) ->
                 Credentials.isCredentialName(name) ? MASK : Credentials.replaceValues(value, secret -> MASK));
-        return RerunTable.computeRequestId(new Request(attributes));
+        return attributes;
     }
 }

@@ -2,12 +2,9 @@ package org.ldfi.report.compare;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,7 +23,7 @@ import org.ldfi.report.diagnosis.Diagnosis;
  * @param calls null if {@code example} has no trace
  */
 public record Symptoms(
-        Run example, List<Run> runs, @Nullable Calls calls) {
+        Run example, List<Run> runs, @Nullable Calls calls, FaultedCalls faultedCalls) {
     private static final Pattern SUCCESS = Pattern.compile("(?i)ok|[123]\\d\\d");
     /** A failed call whose result, unlike a 404 or a cache miss, no request's data explains. */
     private static final Pattern SERVER_ERROR =
@@ -50,13 +47,10 @@ public record Symptoms(
         }
     }
 
-    /**
-     * @param failedWithoutFault the calls that failed although no fault was injected at or below them, as {@code NAME -> RESULT}
-     * @param faultedRequests by call name, the method and path of the first call at which a fault was injected
-     */
-    public record Calls(SortedSet<String> failedWithoutFault, SortedMap<String, String> faultedRequests) {
+    /** @param failedWithoutFault the calls that failed although no fault was injected at or below them, as {@code NAME -> RESULT} */
+    public record Calls(SortedSet<String> failedWithoutFault) {
         static Calls of(Diagnosis.Node root, Request request) {
-            Calls calls = new Calls(new TreeSet<>(), new TreeMap<>());
+            Calls calls = new Calls(new TreeSet<>());
             calls.collectCalls(root, request);
             return calls;
         }
@@ -71,13 +65,7 @@ public record Symptoms(
             if (node.kind() != Diagnosis.Kind.CALL || failing == null) {
                 return isExplained;
             }
-            String name = StringUtils.substringBefore(node.label(), '@');
-            if (!node.faults().isEmpty() && !node.request().isEmpty()) {
-                faultedRequests.putIfAbsent(
-                        name,
-                        SymptomText.toTemplate(
-                                SymptomText.maskText(StringUtils.substringBefore(node.request(), '?'), request)));
-            }
+            String name = FindingSets.maskReplica(StringUtils.substringBefore(node.label(), '@'));
             Diagnosis.Observation passing = node.passing();
             if (isExplained
                     || SUCCESS.matcher(failing.result()).matches()
@@ -102,7 +90,8 @@ public record Symptoms(
                 .findFirst()
                 .or(() -> isRealServices || example.faults.equals(known.example.faults)
                         ? findNewCall(known)
-                        : Optional.empty());
+                        : Optional.empty())
+                .or(() -> faultedCalls.findNewCall(known.faultedCalls, example.hasSameRequest(known.example)));
     }
 
     /** A number counts only if it is equal in all of these runs, and they include the request of {@code run} or several others. */
@@ -138,12 +127,6 @@ public record Symptoms(
                     && ((isSameRequest && example.faults.equals(known.example.faults))
                             || SERVER_ERROR.matcher(call).matches())) {
                 return Optional.of("another call fails without a fault: " + call);
-            }
-        }
-        for (Map.Entry<String, String> call : calls.faultedRequests.entrySet()) {
-            String knownRequest = knownCalls.faultedRequests.getOrDefault(call.getKey(), call.getValue());
-            if (isSameRequest && !knownRequest.equals(call.getValue())) {
-                return Optional.of("the faulted call is '" + call.getValue() + "' instead of '" + knownRequest + "'");
             }
         }
         return Optional.empty();

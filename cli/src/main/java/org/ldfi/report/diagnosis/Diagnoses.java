@@ -114,7 +114,11 @@ public final class Diagnoses {
                 failing.exchanges().stream()
                         .filter(exchange -> exchange.attemptPath().isEmpty())
                         .map(ExchangeText::describeClientStep)
-                        .toList());
+                        .toList(),
+                ExchangeText.describeCalls(failing.exchanges()),
+                reference != null && reference.experiment().request().equals(finding.request())
+                        ? ExchangeText.describeCalls(reference.exchanges())
+                        : Map.of());
     }
 
     /** Returns whether {@code trace} has the evidence with which the campaign confirmed {@code finding}. */

@@ -1,6 +1,7 @@
 package org.ldfi.report.diagnosis;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,18 +18,31 @@ import org.ldfi.report.store.OptionalKey;
  * @param root null if the failing run's trace is unavailable
  * @param limitation what the diagnosis lacks and why; empty if it is whole
  * @param clientSteps what the client sent and got in the failing run of real services; otherwise empty
+ * @param failingCalls by attempt path, the method and path or the statement of each call to a real service in the failing run
+ * @param passingCalls the same for the passing run, if it has the same request
  */
 public record Diagnosis(
         @Nullable Experiment passingExperiment,
         @Nullable Node root,
         String limitation,
-        @OptionalKey List<ClientStep> clientSteps) {
+        @OptionalKey List<ClientStep> clientSteps,
+        @OptionalKey Map<String, String> failingCalls,
+        @OptionalKey Map<String, String> passingCalls) {
 
     /** @param response the status and the start of the body, or why there was no response */
     public record ClientStep(String request, String response) {}
 
     public static Diagnosis withoutTrace(String limitation) {
-        return new Diagnosis(null, null, limitation, List.of());
+        return new Diagnosis(null, null, limitation, List.of(), Map.of(), Map.of());
+    }
+
+    /** Streams the nodes, parents first. */
+    public Stream<Node> streamNodes() {
+        return Stream.ofNullable(root).flatMap(Diagnosis::streamSubtree);
+    }
+
+    private static Stream<Node> streamSubtree(Node node) {
+        return Stream.concat(Stream.of(node), node.children().stream().flatMap(Diagnosis::streamSubtree));
     }
 
     /** Returns the real service that received the request's first step, if the diagnosis names it. */

@@ -1,5 +1,8 @@
 package org.ldfi.report.diagnosis;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.commons.lang3.StringUtils;
 import org.ldfi.model.Credentials;
 import org.ldfi.model.Exchange;
@@ -14,6 +17,20 @@ final class ExchangeText {
     /** Returns text such as {@code POST /charge}. */
     static String describeRequest(Exchange exchange) {
         return (exchange.method() + " " + maskCredentials(exchange.target())).strip();
+    }
+
+    /** Returns, by attempt path, the method and path without the query, or the statement, of each call that has one. */
+    static Map<String, String> describeCalls(List<Exchange> exchanges) {
+        Map<String, String> textsByPath = new TreeMap<>();
+        for (Exchange exchange : exchanges) {
+            String text = exchange.target().isEmpty()
+                    ? exchange.requestBody()
+                    : StringUtils.substringBefore(describeRequest(exchange), '?');
+            if (!exchange.attemptPath().isEmpty() && !text.isEmpty()) {
+                textsByPath.put(exchange.attemptPath(), text);
+            }
+        }
+        return textsByPath;
     }
 
     static Diagnosis.ClientStep describeClientStep(Exchange exchange) {

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.store.CampaignResult;
@@ -80,9 +79,18 @@ class FailedResponsesIT {
     }
 
     @Test
-    @ExpectedFailure
-    void twoBrokenFallbacksOfOneCallAreTwoFindings() {
-        assertThat(findId("fallback-pricing")).isNotEqualTo(findId("fallback-stock"));
+    void acceptedBrokenFallbackDoesNotCoverAnother() {
+        Run monday = runCampaign("fallback-pricing");
+        Path accepted = new Campaigns(root)
+                .writeFile(
+                        "accepted.yaml",
+                        "{version: 1, accepted: [{id: '%s', reason: Known., owner: shop, expires: 2999-01-01}]}"
+                                .formatted(monday.readResult().findings().get(0).id()));
+
+        Run tuesday = runCampaign("fallback-stock", "--baseline", monday.path(), "--accepted", accepted);
+
+        assertThat(tuesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .contains("1 worse", "another call fails without a fault");
     }
 
     @Test
@@ -114,10 +122,6 @@ class FailedResponsesIT {
         Campaigns.execute(
                         "replay", run.path(), run.readResult().findings().get(0).id())
                 .assertExitCode(ExitCode.OK);
-    }
-
-    private String findId(String effect) {
-        return runCampaign(effect).readResult().findings().get(0).id();
     }
 
     private Run runCampaign(String effect, Object... options) {

@@ -125,7 +125,8 @@ final class EvidenceBuilder {
         String[] segments = call.callName().split("\\.", -1);
         String method = segments[target.isEmpty() ? segments.length - 1 : 1].toUpperCase(Locale.ROOT);
         String caller = call.callerInstance() == null ? "a service" : Call.getService(call.callerInstance());
-        return new Exchange(call.path(), caller, method, Secrets.maskCredentials(target), "", call.result(), "");
+        String statement = call.message() == null ? "" : call.message().getStatement();
+        return new Exchange(call.path(), caller, method, Secrets.maskCredentials(target), statement, call.result(), "");
     }
 
     /** Returns the injection points that {@code run} reached. */

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.targets.http.proxy.Message;
@@ -20,12 +18,6 @@ class BaselineTest {
     @CsvSource({"alice:cart, alice:cart, _:cart", "session:qwzx, session:mnvk, session"})
     void attributeIsMaskedIfTheBaselineHasTheSameTable(String baselineKey, String key, String expected) {
         assertThat(mapTable(baselineKey, key)).isEqualTo(expected);
-    }
-
-    @Test
-    @ExpectedFailure
-    void attributeIsMaskedInAKeyThatOnlyRunsWithFaultsUse() {
-        assertThat(mapTable("alice:cart", "alice:fallback")).isEqualTo("_:fallback");
     }
 
     private static String mapTable(String baselineKey, String key) {

@@ -44,6 +44,8 @@ public record Message(
     /** HTTP allows no such name. */
     private static final String TABLE_TRAILER = "(table)";
 
+    private static final String STATEMENT_TRAILER = "(statement)";
+
     static final Message OPAQUE_COMMAND = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false, 0);
 
     /**
@@ -62,13 +64,16 @@ public record Message(
         if (!subscriber.isEmpty()) {
             headers.add(Map.entry("subscriber", subscriber));
         }
+        String operand = TableNames.readOperand(content);
         return new Message(
                 "",
                 "",
                 0,
                 headers,
                 ByteString.copyFromUtf8(content.text()),
-                List.of(Map.entry(TABLE_TRAILER, TableNames.readOperand(content))),
+                List.of(
+                        Map.entry(TABLE_TRAILER, operand),
+                        Map.entry(STATEMENT_TRAILER, Statements.readStatement(content, operand))),
                 false,
                 0);
     }
@@ -86,6 +91,11 @@ public record Message(
     /** Returns the {@linkplain TableNames table} of a database command that serves {@code request}, or an empty string. */
     public String getTable(Request request) {
         return TableNames.formatTable(getTrailer(TABLE_TRAILER), request);
+    }
+
+    /** Returns the {@linkplain Statements statement} of a database command, or an empty string. */
+    public String getStatement() {
+        return Secrets.maskCredentials(getTrailer(STATEMENT_TRAILER));
     }
 
     private static String findValue(Stream<Map.Entry<String, String>> fields, String name) {

@@ -16,11 +16,11 @@ final class TableNames {
             Pattern.compile("(?s).{12}\\xdd\\x07\0\0.{9}\\x02\\w+\0.{4}([\\w.-]+)\0");
 
     /** A segment of a key that is no id, as the first of {@code cart:17}. */
-    private static final Pattern KEY_NAME = Pattern.compile("[A-Za-z_-]{2,}");
+    static final Pattern KEY_NAME = Pattern.compile("[A-Za-z_-]{2,}");
 
     private static final Pattern SQL_COMMAND =
             Pattern.compile(".*\\.tcp\\.(?:select|insert|update|delete|merge|replace|with|prepare|execute|fetch)");
-    private static final Pattern SQL_LITERAL_OR_COMMENT =
+    static final Pattern SQL_LITERAL_OR_COMMENT =
             Pattern.compile("(?s)'(?:[^'\\\\]++|\\\\.)*+'?|/\\*.*?(?:\\*/|$)|--[^\n]*+");
     /** An operator whose {@code FROM} precedes no table. */
     private static final Pattern SQL_DISTINCT_FROM = Pattern.compile("(?i)\\bdistinct\\s++from\\b");
@@ -33,10 +33,14 @@ final class TableNames {
 
     private TableNames() {}
 
+    static boolean isSqlCommand(MessageContent command) {
+        return SQL_COMMAND.matcher(command.callName()).matches();
+    }
+
     /** Returns the table, collection or key of {@code command}, or an empty string. Only a key has a colon. */
     static String readOperand(MessageContent command) {
         String sample = command.detail();
-        String operand = SQL_COMMAND.matcher(command.callName()).matches() ? readSqlTable(sample) : "";
+        String operand = isSqlCommand(command) ? readSqlTable(sample) : "";
         for (Pattern pattern : List.of(KEY, MONGO_COLLECTION)) {
             Matcher match = pattern.matcher(sample);
             operand = match.lookingAt() && !command.callName().endsWith(".receive") ? match.group(1) : operand;
