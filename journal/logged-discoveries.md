@@ -22,7 +22,7 @@ experiment, and the need to run on one machine at a time.
 | Report failures on shutdown | A kill, or a copy of the task that passes first, loses them. |
 | The client submits the campaign again | `submit` leaves no client behind. |
 
-An embedded run still restarts by discarding its log, and copies its discoveries into the new one. A kill between those two steps loses them.
+An embedded run restarts in the same way; see [one-verdict-path.md](one-verdict-path.md).
 
 ## Cost
 

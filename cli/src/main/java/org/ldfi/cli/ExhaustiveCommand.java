@@ -10,6 +10,8 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.RunJudge;
 import org.ldfi.oracle.ExhaustiveSearch;
+import org.ldfi.report.text.Formats;
+import org.ldfi.report.text.GapText;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
@@ -20,7 +22,7 @@ import picocli.CommandLine.Mixin;
         name = "exhaustive",
         description = "Run every fault set, without lineage, and print the minimal failing ones.",
         footer =
-                "%nThis is the oracle for small targets. It exits with 1 if a set fails, and with 3 and no output if a budget ends it.")
+                "%nThis is the oracle for small targets. It exits with 1 if a set fails, and with 3 and no output if a budget ends it or a coverage gap stays open.")
 final class ExhaustiveCommand extends Subcommand {
     @Mixin
     private TargetOptions targetOptions;
@@ -55,13 +57,12 @@ final class ExhaustiveCommand extends Subcommand {
                     options.maxFaults(),
                     options.maxCrashes(),
                     threadCount);
-            ProvisionalCampaign provisional = new ProvisionalCampaign(factory, getErr());
-            RunDeadline deadline = RunDeadline.startClock(campaignOptions.getMaxDurationMs());
-            ExhaustiveSearch.Answer answer = provisional.repeatSearch(null, () -> {
-                ExhaustiveSearch.Answer found = searchWithinDuration(search, options, givenSets);
-                provisional.confirmAnswers(deadline);
-                return found;
-            });
+            StandaloneRuns runs = new StandaloneRuns(
+                    factory, options.requests(), RunDeadline.startClock(campaignOptions.getMaxDurationMs()), getErr());
+            StandaloneRuns.Result<ExhaustiveSearch.Answer> result =
+                    runs.repeatUntilValid(() -> searchWithinDuration(search, options, givenSets));
+            ExhaustiveSearch.Answer answer = result.value();
+            result.openGaps().forEach(gap -> getErr().println(Formats.sanitizeText(GapText.describeGap(gap))));
             if (answer.failingSets().isEmpty()
                     && answer.experimentCount() == givenSets.size()
                     && options.maxFaults() > 0) {
@@ -72,7 +73,10 @@ final class ExhaustiveCommand extends Subcommand {
             getErr().println(formatCount(answer.failingSets().size(), "minimal failing set") + " up to "
                     + formatCount(options.maxFaults(), "fault") + ", from "
                     + formatCount(answer.experimentCount(), "experiment"));
-            return answer.failingSets().isEmpty() ? ExitCode.OK : ExitCode.FINDINGS;
+            if (!answer.failingSets().isEmpty()) {
+                return ExitCode.FINDINGS;
+            }
+            return result.openGaps().isEmpty() ? ExitCode.OK : ExitCode.INCOMPLETE;
         }
     }
 

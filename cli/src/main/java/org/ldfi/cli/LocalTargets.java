@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
 
 /** The targets of an embedded campaign. Closing them leaves {@code factory} open, for the reports. */
@@ -17,6 +18,16 @@ public record LocalTargets(TargetFactory factory, Supplier<Target> opener) imple
     @Override
     public void joinCampaign(CampaignContext campaign) {
         factory.joinCampaign(campaign);
+    }
+
+    @Override
+    public boolean needsVerification() {
+        return factory.needsVerification();
+    }
+
+    @Override
+    public void verifyAnswers() throws TargetException {
+        factory.verifyAnswers();
     }
 
     @Override

@@ -24,6 +24,7 @@ import org.ldfi.report.store.StopReason;
 import org.ldfi.report.store.UnfinishedRun;
 import org.ldfi.report.store.UnfinishedRun.ResultLocation;
 import org.ldfi.report.text.Formats;
+import org.ldfi.solver.SolverCodec;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
 import picocli.CommandLine.Command;
@@ -76,14 +77,18 @@ final class RunCommand extends Subcommand {
         }
         try (TargetFactory factory = submissionOptions.createLocalFactory(spec)) {
             int workerCount = submissionOptions.getWorkerCount(factory);
-            ProvisionalCampaign provisional = new ProvisionalCampaign(factory, getErr());
-            outputOptions.configureReruns(deadline, local -> provisional.wrapRerunner(local, deadline));
             if (spec instanceof TargetSpec.HttpServices) {
                 getErr().println("Starting the services, and sending several requests without faults.");
             }
             SubmissionOptions.Submission submission = submissionOptions.createSubmission(
                     spec, factory, workerCount, reportOptions::readWarmStart, getErr());
             CampaignDefinition definition = submission.definition();
+            StandaloneRuns reruns = new StandaloneRuns(
+                    factory,
+                    SolverCodec.decodeOptions(definition.getSearchOptions()).requests(),
+                    deadline,
+                    getErr());
+            outputOptions.configureReruns(deadline, reruns::wrapRerunner);
             try (CampaignDirectoryWriter writer =
                     outputOptions.openWriter(Manifests.createManifest(definition, spec.toJson()))) {
                 CampaignDirectory directory = writer.getDirectory();
@@ -101,7 +106,10 @@ final class RunCommand extends Subcommand {
                     return publishStoredResult(directory);
                 }
 
-                deadline.reserveConfirmationTime(provisional.getConfirmationTime());
+                deadline.reserveVerificationTime(factory.getVerificationTime());
+                if (EmbeddedCluster.hasLog(stateDirectory)) {
+                    factory.markResumed();
+                }
                 // The reports then take a slow target's traces from the campaign, and run nothing again.
                 TargetProvider.Factory targets = new LocalTargets(
                         factory, spec.runsCommands() ? reportOptions.attachFactory(factory) : factory::openTarget);
@@ -113,22 +121,20 @@ final class RunCommand extends Subcommand {
                                         : ""),
                         getErr());
                 try (notice) {
-                    return provisional.repeatSearch(stateDirectory, () -> {
-                        pin.ifPresent(build -> build.writePin(stateDirectory));
-                        writer.recordRun(new UnfinishedRun(ResultLocation.EMBEDDED_LOG));
-                        try (EmbeddedCluster cluster =
-                                EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> targets)) {
-                            exportFromEmbedded(
-                                    new CampaignClient(cluster.getClient()),
-                                    withStoredKey(definition, writer),
-                                    writer,
-                                    deadline,
-                                    provisional);
+                    pin.ifPresent(build -> build.writePin(stateDirectory));
+                    writer.recordRun(new UnfinishedRun(ResultLocation.EMBEDDED_LOG));
+                    try (EmbeddedCluster cluster =
+                            EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> targets)) {
+                        exportFromEmbedded(
+                                new CampaignClient(cluster.getClient()),
+                                withStoredKey(definition, writer),
+                                writer,
+                                deadline,
+                                factory);
 
-                            // The reports do not wait for the workers and the services to stop.
-                            return outputOptions.publishResult(directory, getOut());
-                        }
-                    });
+                        // The reports do not wait for the workers and the services to stop.
+                        return outputOptions.publishResult(directory, getOut());
+                    }
                 }
             }
         }
@@ -139,18 +145,13 @@ final class RunCommand extends Subcommand {
             CampaignDefinition definition,
             CampaignDirectoryWriter writer,
             RunDeadline deadline,
-            ProvisionalCampaign provisional) {
+            TargetFactory factory) {
         long campaignId = submitCampaign(client, definition, writer);
-        CampaignStatus status = awaitEnd(
-                client,
-                definition,
-                campaignId,
-                deadline.createEnforcer(client, definition).andThen(current -> {
-                    if (!deadline.isExpired()) {
-                        provisional.checkAnswers(current);
-                    }
-                }));
-        ResultExporter.exportResult(client, provisional.confirmStatus(status, deadline), writer);
+        CampaignStatus status = awaitEnd(client, definition, campaignId, deadline.createEnforcer(client, definition));
+        if (deadline.isExpired()) {
+            factory.abortWork();
+        }
+        ResultExporter.exportResult(client, status, writer);
     }
 
     private int runOnCluster(Path directory, RunDeadline deadline) {

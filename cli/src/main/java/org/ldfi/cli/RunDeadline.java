@@ -26,7 +26,7 @@ final class RunDeadline {
     private static final double RESERVE_FRACTION = 0.01;
 
     private static final double MAX_RESERVE_FRACTION = 0.2;
-    private static final double MAX_CONFIRMATION_FRACTION = 0.25;
+    private static final double MAX_VERIFICATION_FRACTION = 0.25;
     /** A shorter timeout would take a healthy cluster for an unavailable one. */
     private static final long MIN_CALL_TIMEOUT_MS = 4_000;
 
@@ -36,7 +36,7 @@ final class RunDeadline {
     private final LongSupplier elapsedMs;
     private final long durationMs;
     private final long reserveMs;
-    private long confirmationMs;
+    private long verificationMs;
 
     /** A {@code durationMs} of 0 never expires. */
     RunDeadline(long durationMs, LongSupplier elapsedMs) {
@@ -57,12 +57,12 @@ final class RunDeadline {
 
     /** Returns whether the search must end. */
     boolean isExpired() {
-        return elapsedMs.getAsLong() >= durationMs - reserveMs - confirmationMs;
+        return elapsedMs.getAsLong() >= durationMs - reserveMs - verificationMs;
     }
 
     /** Ends the search earlier by {@code time}, without which its sizes would not count as complete. A short budget keeps none. */
-    void reserveConfirmationTime(Duration time) {
-        confirmationMs = time.toMillis() <= durationMs * MAX_CONFIRMATION_FRACTION ? time.toMillis() : 0;
+    void reserveVerificationTime(Duration time) {
+        verificationMs = time.toMillis() <= durationMs * MAX_VERIFICATION_FRACTION ? time.toMillis() : 0;
     }
 
     /** Returns the time until the output files must be begun, which may be negative. */
@@ -97,12 +97,13 @@ final class RunDeadline {
         }
     }
 
-    /** Returns a status listener that, after the deadline, lowers the campaign's budget to the time that it has used. */
+    /** Returns a status listener that, after the deadline, lowers the campaign's budget to the time that it has used, and leaves the rest for the verification. */
     Consumer<CampaignStatus> createEnforcer(CampaignClient client, CampaignDefinition definition) {
         return status -> {
             if (isExpired() && !CampaignClient.hasEnded(status)) {
                 client.submitOrResume(definition.toBuilder()
                         .setMaxDurationMs(Math.max(1, status.getSummary().getElapsedMs()))
+                        .setVerificationTimeMs(Math.max(0, getRemainingMs()))
                         .build());
             }
         };

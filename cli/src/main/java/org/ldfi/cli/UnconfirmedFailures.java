@@ -23,17 +23,16 @@ final class UnconfirmedFailures {
     private final SearchOptions options;
     private final FailingSetDiagram failingSets;
     private final Set<Cause> confirmedCauses = new HashSet<>();
-    /** The key is the cause or, for a run that has none yet, the fault set. */
+    /** The key is the cause or, for a run that has none yet, the reason. */
     private final Map<Object, UnconfirmedFailure> failuresByKey = new LinkedHashMap<>();
 
     UnconfirmedFailures(CampaignStatus status, SearchOptions options, FailingSetDiagram failingSets) {
         this.options = options;
         this.failingSets = failingSets;
         CampaignClient.decodeFindings(status).forEach(finding -> confirmedCauses.add(finding.cause()));
-        status.getUnansweredFailuresList().stream()
-                .map(SolverCodec::decodeExperiment)
-                .forEach(experiment ->
-                        addFailure(experiment.faults(), experiment, "in a run whose experiment did not finish"));
+        status.getUnansweredFailuresList()
+                .forEach(run -> addFailure(
+                        run.getReason(), SolverCodec.decodeExperiment(run.getExperiment()), run.getReason()));
     }
 
     void addExperiment(CountedExperiment counted) {

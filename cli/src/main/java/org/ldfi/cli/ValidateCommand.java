@@ -19,7 +19,6 @@ import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SearchOptions;
-import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
 import picocli.CommandLine.Command;
@@ -57,7 +56,7 @@ final class ValidateCommand extends Subcommand {
         TargetSpec spec = targetOptions.readSpec();
         try (TargetFactory factory = targetOptions.createFactory(spec)) {
             // No verdict follows, so the run need not wait for late work.
-            factory.deferLateWork().ifPresent(ProvisionalAnswers::skipLateWork);
+            factory.skipLateWork();
             SearchOptions options = campaignOptions.toSearchOptions(
                     spec, requestsOption.readRequests(factory.getRequests()), campaignOptions.getWorkerCount(factory));
             List<FaultSet> givenSets = campaignOptions.listGivenSets(spec);

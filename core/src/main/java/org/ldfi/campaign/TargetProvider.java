@@ -35,6 +35,14 @@ public interface TargetProvider {
             return Map.of();
         }
 
+        /** Returns whether the answers so far need {@link #verifyAnswers}. */
+        default boolean needsVerification() {
+            return false;
+        }
+
+        /** Checks the answers so far, while no experiment runs. If they are invalid, a discovery starts the search again. */
+        default void verifyAnswers() throws TargetException {}
+
         @Override
         default void close() {}
     }

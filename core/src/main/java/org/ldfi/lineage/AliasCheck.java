@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.RunNotes.Remark;
 
 /**
@@ -17,40 +18,27 @@ import org.ldfi.model.RunNotes.Remark;
  * Both report by remarks, which are stored with the results, so the check spans workers and resumes.
  */
 public final class AliasCheck {
-    private static final String ALIAS_PREFIX = "(alias) ";
-    private static final String SIMILAR_CALLS_PREFIX = "(similar calls) ";
-
     private final Map<String, Set<String>> localNamesByName = new HashMap<>();
     private final Map<String, Set<List<String>>> similarCallsByName = new HashMap<>();
-    private final Set<String> knownTexts = new HashSet<>();
+    private final Set<Remark> knownRemarks = new HashSet<>();
 
     /** States that a fault of the call {@code name} was injected into the call {@code localName}. */
     public static Remark createAliasRemark(String name, String localName) {
-        return new Remark("", ALIAS_PREFIX + name + " " + localName);
+        return Remark.of(Remark.Kind.ALIAS, name + " " + localName);
     }
 
     /** States that one handler made all the calls {@code names} in one run. */
     public static Remark createSimilarCallsRemark(Collection<String> names) {
-        return new Remark("", SIMILAR_CALLS_PREFIX + String.join(" ", new TreeSet<>(names)));
+        return Remark.of(Remark.Kind.SIMILAR_CALLS, String.join(" ", new TreeSet<>(names)));
     }
 
-    public static boolean isAliasRemark(Remark remark) {
-        return remark.text().startsWith(ALIAS_PREFIX);
-    }
-
-    /** Returns whether {@code remark} is meant for this check, and not for the user. */
-    public static boolean isInternalRemark(Remark remark) {
-        return isAliasRemark(remark) || remark.text().startsWith(SIMILAR_CALLS_PREFIX);
-    }
-
-    /** Records an {@linkplain #isInternalRemark internal} remark, and returns a sentence for each alias that is now refuted. */
-    public List<String> addRemark(Remark remark) {
-        String text = remark.text();
-        if (!knownTexts.add(text)) {
+    /** Records a remark of either kind, and returns a gap for each alias that is now refuted. */
+    public List<CoverageGap> addRemark(Remark remark) {
+        if (!knownRemarks.add(remark)) {
             return List.of();
         }
-        List<String> names = List.of(text.substring(text.indexOf(')') + 2).split(" ", -1));
-        if (isAliasRemark(remark)) {
+        List<String> names = List.of(remark.text().split(" ", -1));
+        if (remark.kind() == Remark.Kind.ALIAS) {
             localNamesByName
                     .computeIfAbsent(names.get(0), name -> new HashSet<>())
                     .addAll(names.subList(1, names.size()));
@@ -59,18 +47,20 @@ public final class AliasCheck {
                     .computeIfAbsent(name, key -> new HashSet<>())
                     .add(names));
         }
-        return names.stream().flatMap(this::describeRefutedAliases).toList();
+        return names.stream().flatMap(this::listRefutedAliases).toList();
     }
 
-    private Stream<String> describeRefutedAliases(String name) {
+    private Stream<CoverageGap> listRefutedAliases(String name) {
         return localNamesByName.getOrDefault(name, Set.of()).stream()
                 .filter(localName -> similarCallsByName.getOrDefault(name, Set.of()).stream()
                         .flatMap(List::stream)
                         .anyMatch(otherName -> isAmbiguous(name, localName, otherName)))
-                .map(localName -> "a worker or a resume did not see the call " + name
-                        + ", and injected its faults into "
-                        + localName + ", which may be another call. Add a 'routes' entry for that path, or run a new"
-                        + " campaign in one process");
+                .map(localName -> new CoverageGap(
+                        "refuted-alias",
+                        name,
+                        "a worker or a resume did not see the call " + name + ", and injected its faults into "
+                                + localName + ", which may be another call",
+                        "Add a 'routes' entry for that path, or run a new campaign in one process"));
     }
 
     /** Returns whether {@code otherName} differs from {@code name} only in segments in which {@code localName} does too. */

@@ -1,7 +1,6 @@
 package org.ldfi.lineage;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -248,7 +247,7 @@ public final class EvidenceChecker {
                         : cause.refineResult(ClientResult.maskResult(laterCheck.substring("; ".length()))),
                 evidence.version(),
                 null,
-                new RunNotes(notes.remarks(), List.of(), notes.flakiness()));
+                notes.withoutTrace());
     }
 
     /** Replaces counts, attempt numbers and replica indexes, which vary between the sets of one defect. */

@@ -9,6 +9,11 @@ import java.util.List;
 public interface CampaignContext {
     List<Request> listRequests();
 
+    /** Returns whether this process is the campaign's coordinator and its only worker. */
+    default boolean isEmbedded() {
+        return false;
+    }
+
     /** Returns the logged discoveries from {@code startIndex} on, in the order of the log. */
     List<String> listDiscoveries(int startIndex);
 
@@ -18,11 +23,11 @@ public interface CampaignContext {
     /** Logs {@code text} at once, and no later than any result that this worker reports afterwards. */
     void addDiscovery(String text);
 
-    /** Adds a discovery that contradicts each pass of {@code experiment} that began without it. */
-    void addFailure(String text, Experiment experiment);
-
-    /** Adds the discovery of a coverage gap with {@code notice}. The results of a later search must carry that notice themselves. */
-    void addGap(String text, String notice);
+    /**
+     * Adds a discovery that contradicts each pass of {@code experiment} that began without it. The reports show {@code reason} until
+     * the experiment has a result.
+     */
+    void addFailure(String text, Experiment experiment, String reason);
 
     /** Adds a discovery that opens {@code gap}, or opens it again. The gap stays open if the search starts again. */
     void openGap(String text, CoverageGap gap);

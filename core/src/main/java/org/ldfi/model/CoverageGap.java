@@ -11,6 +11,14 @@ import java.util.List;
  * @param remedy what the user can change, or an empty string
  */
 public record CoverageGap(String kind, String subject, String message, String remedy) {
+    /** Starts the notices in which releases up to 0.4.0 stored their gaps. */
+    public static final String LEGACY_PREFIX = "coverage gap: ";
+
+    /** Converts a {@code notice} that such a release has stored. */
+    public static CoverageGap ofLegacyNotice(String notice) {
+        return new CoverageGap("unclassified", "", notice.replaceFirst("^" + LEGACY_PREFIX, ""), "");
+    }
+
     /** Returns the identity of the gap, which does not depend on its wording. */
     public List<String> toKey() {
         return List.of(kind, subject);

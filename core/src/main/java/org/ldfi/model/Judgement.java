@@ -47,7 +47,7 @@ public record Judgement(
 
     /** Returns whether this is no pass only because the runs did not reach one of the faults. */
     public boolean hasUnreachedFault() {
-        return notes != null && notes.flakiness() != null && notes.flakiness().endsWith(RunNotes.UNREACHED_SUFFIX);
+        return notes != null && notes.hasUnreachedFault();
     }
 
     /** Returns whether the target runs real processes, whose times and routing vary between runs. */

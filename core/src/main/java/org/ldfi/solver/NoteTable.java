@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.ldfi.lineage.AliasCheck;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.RunNotes;
@@ -23,6 +25,7 @@ final class NoteTable {
     private final SortedSet<String> remarks = new TreeSet<>();
     private final Map<String, String> reasonsByService = new TreeMap<>();
     private final Set<String> testedServices = new HashSet<>();
+    private final Set<CoverageGap> gaps = new LinkedHashSet<>();
     private final AliasCheck aliases = new AliasCheck();
     private int smallestFlakySize = Integer.MAX_VALUE;
 
@@ -35,12 +38,11 @@ final class NoteTable {
 
         experiment.faults().faults().forEach(fault -> testedServices.add(fault.getRealService()));
         for (RunNotes.Remark remark : notes.remarks()) {
-            if (AliasCheck.isInternalRemark(remark)) {
-                aliases.addRemark(remark).forEach(text -> remarks.add(RunNotes.GAP_PREFIX + text));
-            } else if (remark.untestedService().isEmpty()) {
-                remarks.add(remark.text());
-            } else {
-                reasonsByService.putIfAbsent(remark.untestedService(), remark.text());
+            switch (remark.kind()) {
+                case NOTICE -> remarks.add(remark.text());
+                case UNTESTED_SERVICE -> reasonsByService.putIfAbsent(remark.untestedService(), remark.text());
+                case GAP -> gaps.add(CoverageGap.ofLegacyNotice(remark.text()));
+                case ALIAS, SIMILAR_CALLS -> gaps.addAll(aliases.addRemark(remark));
             }
         }
         if (notes.flakiness() != null && !(purpose == Purpose.PACK && judgement.hasUnreachedFault())) {
@@ -58,10 +60,8 @@ final class NoteTable {
         return flakinessByExperiment.containsKey(experiment);
     }
 
-    /** Returns whether a remark starts with {@link RunNotes#GAP_PREFIX}. */
-    boolean hasCoverageGap() {
-        SortedSet<String> tail = remarks.tailSet(RunNotes.GAP_PREFIX);
-        return !tail.isEmpty() && tail.first().startsWith(RunNotes.GAP_PREFIX);
+    List<CoverageGap> listGaps() {
+        return List.copyOf(gaps);
     }
 
     /** Returns the size of the smallest flaky set, or {@link Integer#MAX_VALUE}. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
@@ -38,8 +39,6 @@ public final class Search {
         BUDGET_EXHAUSTED,
         /** The search has ended, but a set whose outcome kept varying leaves its size incomplete. */
         FLAKY,
-        /** The search has ended, but the target has seen work that it could not test. */
-        UNTESTED,
         /** The target gave two answers to one experiment, or changed its version. This status is final. */
         NONDETERMINISTIC
     }
@@ -194,8 +193,7 @@ public final class Search {
             return Status.NONDETERMINISTIC;
         }
         if (getSearchedSize() == options.maxFaults()) {
-            Status incomplete = notes.hasCoverageGap() ? Status.UNTESTED : Status.FLAKY;
-            return getCompleteSize() == options.maxFaults() ? Status.COMPLETE : incomplete;
+            return getCompleteSize() == options.maxFaults() ? Status.COMPLETE : Status.FLAKY;
         }
 
         return tasks.isBudgetExhausted() ? Status.BUDGET_EXHAUSTED : Status.RUNNING;
@@ -206,8 +204,12 @@ public final class Search {
      * decreases when the target is found to break a promise.
      */
     public int getCompleteSize() {
-        int size = Math.min(getSearchedSize(), notes.getSmallestFlakySize() - 1);
-        return notes.hasCoverageGap() ? Math.min(0, size) : size;
+        return Math.min(getSearchedSize(), notes.getSmallestFlakySize() - 1);
+    }
+
+    /** Returns the coverage gaps that the notes of the counted runs show. The campaign applies them to its verdict. */
+    public List<CoverageGap> listGaps() {
+        return notes.listGaps();
     }
 
     private int getSearchedSize() {

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultFilter;
@@ -16,14 +15,12 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
-import org.ldfi.model.RunNotes;
 import org.ldfi.solver.proto.CauseMessage;
 import org.ldfi.solver.proto.CountedExperimentMessage;
 import org.ldfi.solver.proto.ExperimentMessage;
 import org.ldfi.solver.proto.FindingMessage;
 import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.RequestMessage;
-import org.ldfi.solver.proto.RunNotesMessage;
 import org.ldfi.solver.proto.SearchOptionsMessage;
 import org.ldfi.solver.proto.TaskMessage;
 import org.ldfi.solver.proto.TaskResultMessage;
@@ -281,7 +278,7 @@ public final class SolverCodec {
             builder.setNondeterminism(judgement.nondeterminism());
         }
         if (judgement.notes() != null) {
-            builder.setNotes(encodeNotes(judgement.notes()));
+            builder.setNotes(NotesCodec.encodeNotes(judgement.notes()));
         }
         if (judgement.targetVersion() != null) {
             builder.setTargetVersion(judgement.targetVersion());
@@ -297,25 +294,7 @@ public final class SolverCodec {
                 message.hasCause() ? decodeCause(message.getCause()) : null,
                 message.hasTargetVersion() ? message.getTargetVersion() : null,
                 message.hasNondeterminism() ? message.getNondeterminism() : null,
-                message.hasNotes() ? decodeNotes(message.getNotes()) : null);
-    }
-
-    private static RunNotesMessage encodeNotes(RunNotes notes) {
-        RunNotesMessage.Builder builder = RunNotesMessage.newBuilder();
-        notes.remarks()
-                .forEach(remark ->
-                        builder.addUntestedServices(remark.untestedService()).addTexts(remark.text()));
-        if (notes.flakiness() != null) {
-            builder.setFlakiness(notes.flakiness());
-        }
-        return builder.build();
-    }
-
-    private static RunNotes decodeNotes(RunNotesMessage message) {
-        List<RunNotes.Remark> remarks = IntStream.range(0, message.getTextsCount())
-                .mapToObj(index -> new RunNotes.Remark(message.getUntestedServices(index), message.getTexts(index)))
-                .toList();
-        return new RunNotes(remarks, List.of(), message.hasFlakiness() ? message.getFlakiness() : null);
+                message.hasNotes() ? NotesCodec.decodeNotes(message.getNotes()) : null);
     }
 
     public static CauseMessage encodeCause(Cause cause) {

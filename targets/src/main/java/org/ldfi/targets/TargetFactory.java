@@ -1,5 +1,6 @@
 package org.ldfi.targets;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
 import org.ldfi.targets.build.BuildWatch;
 
 /** A validated {@link TargetSpec}. It is thread-safe; close it after the targets that it opened. */
@@ -32,13 +34,27 @@ public interface TargetFactory extends AutoCloseable {
         return OptionalInt.empty();
     }
 
-    /**
-     * Makes the targets answer without waiting for work that comes long after a run, if they can have any. Their answers
-     * are then provisional.
-     */
-    default Optional<ProvisionalAnswers> deferLateWork() {
-        return Optional.empty();
+    /** States that the campaign's search holds faults that an earlier process has named. */
+    default void markResumed() {}
+
+    /** Makes the targets answer without the window for late work. No verdict may follow. */
+    default void skipLateWork() {}
+
+    /** Returns whether the answers so far need {@link #verifyAnswers}. */
+    default boolean needsVerification() {
+        return false;
     }
+
+    /** Checks the answers so far, while no experiment runs. If they are invalid, it restarts the search of the joined campaign. */
+    default void verifyAnswers() throws TargetException {}
+
+    /** Returns the time that a budget should keep for {@link #verifyAnswers}. */
+    default Duration getVerificationTime() {
+        return Duration.ZERO;
+    }
+
+    /** Makes all work in progress, and all further work, fail soon. It does not wait. */
+    default void abortWork() {}
 
     /**
      * Estimates the wall time of experiments in real time, after a run without faults; or nothing if the target cannot.

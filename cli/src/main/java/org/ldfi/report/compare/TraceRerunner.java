@@ -36,7 +36,7 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
             return Optional.of(Rerun.ofProblem(experiment, trace.problem()));
         }
         Judgement judgement = trace.judgement();
-        if (judgement != null && hasUnfiredFault(judgement)) {
+        if (judgement != null && judgement.hasUnreachedFault()) {
             return Optional.of(new Rerun(experiment, "", false, "", "", null));
         }
         boolean hasFaults = experiment.faults().size() > 0;
@@ -63,13 +63,6 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
                 judgement,
                 trace.experiment().faults().faults().stream()
                         .allMatch(fault -> reachesFault(trace, judgement, fault))));
-    }
-
-    /** Real services give no pass for a set with a fault that met no call. */
-    private static boolean hasUnfiredFault(Judgement judgement) {
-        String flakiness =
-                Objects.requireNonNullElse(judgement.notes(), RunNotes.NONE).flakiness();
-        return flakiness != null && flakiness.contains("did not fire");
     }
 
     /** No proxy sees a refused connection, so a crash of a real instance is reached if the run without it calls that instance. */
@@ -104,11 +97,9 @@ public record TraceRerunner(TraceSource source, @Nullable String targetVersion) 
 
     private boolean isAnswer(Judgement judgement) {
         RunNotes notes = Objects.requireNonNullElse(judgement.notes(), RunNotes.NONE);
-        boolean hasGap =
-                notes.remarks().stream().anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
         return (targetVersion == null || targetVersion.equals(judgement.targetVersion()))
                 && judgement.nondeterminism() == null
                 && notes.flakiness() == null
-                && !(hasGap && judgement.outcome() == Outcome.PASS);
+                && !(notes.hasGap() && judgement.outcome() == Outcome.PASS);
     }
 }

@@ -6,9 +6,6 @@ import org.ldfi.model.CoverageGap;
 
 /** Converts the coverage gaps of releases up to 0.4.0, whose logs and results hold them as notices with a prefix. */
 final class LegacyGaps {
-    private static final String KIND = "unclassified";
-    private static final String PREFIX = "coverage gap: ";
-
     private LegacyGaps() {}
 
     /** Returns {@code gaps}, followed by those among {@code notices}. */
@@ -16,12 +13,14 @@ final class LegacyGaps {
         return Stream.concat(
                         gaps.stream(),
                         notices.stream()
-                                .filter(notice -> notice.startsWith(PREFIX))
-                                .map(notice -> new CoverageGap(KIND, "", notice.substring(PREFIX.length()), "")))
+                                .filter(notice -> notice.startsWith(CoverageGap.LEGACY_PREFIX))
+                                .map(CoverageGap::ofLegacyNotice))
                 .toList();
     }
 
     static List<String> removeGaps(List<String> notices) {
-        return notices.stream().filter(notice -> !notice.startsWith(PREFIX)).toList();
+        return notices.stream()
+                .filter(notice -> !notice.startsWith(CoverageGap.LEGACY_PREFIX))
+                .toList();
     }
 }

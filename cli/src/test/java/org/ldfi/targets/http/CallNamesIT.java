@@ -461,6 +461,6 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     private static boolean isGap(RunNotes.Remark remark) {
-        return remark.text().startsWith(RunNotes.GAP_PREFIX);
+        return remark.kind() == RunNotes.Remark.Kind.GAP;
     }
 }

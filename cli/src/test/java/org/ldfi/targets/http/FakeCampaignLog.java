@@ -10,14 +10,29 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.GapClosure;
 import org.ldfi.model.Request;
 import org.ldfi.model.ScopeLimit;
+import org.ldfi.targets.TargetFactory;
 
-/** The log of a campaign on a cluster, in memory. */
+/** The log of a campaign, in memory. */
 final class FakeCampaignLog implements CampaignContext {
     final List<String> restartReasons = new CopyOnWriteArrayList<>();
     final Map<List<String>, CoverageGap> openGapsByKey = new ConcurrentHashMap<>();
     final Map<List<String>, GapClosure> closuresByKey = new ConcurrentHashMap<>();
     final List<ScopeLimit> limits = new CopyOnWriteArrayList<>();
     private final List<String> discoveries = new CopyOnWriteArrayList<>();
+
+    volatile boolean isEmbedded;
+
+    static FakeCampaignLog joinEmbedded(TargetFactory factory) {
+        FakeCampaignLog log = new FakeCampaignLog();
+        log.isEmbedded = true;
+        factory.joinCampaign(log);
+        return log;
+    }
+
+    @Override
+    public boolean isEmbedded() {
+        return isEmbedded;
+    }
 
     @Override
     public List<Request> listRequests() {
@@ -35,12 +50,7 @@ final class FakeCampaignLog implements CampaignContext {
     }
 
     @Override
-    public void addFailure(String text, Experiment experiment) {
-        addDiscovery(text);
-    }
-
-    @Override
-    public void addGap(String text, String notice) {
+    public void addFailure(String text, Experiment experiment, String reason) {
         addDiscovery(text);
     }
 

@@ -87,7 +87,7 @@ class HttpExampleIT {
                 findings.get(0).id()));
         try (TargetFactory factory =
                 TargetSpec.HttpServices.read(Path.of(SERVICES)).createFactory()) {
-            factory.deferLateWork();
+            FakeCampaignLog.joinEmbedded(factory);
             for (FindingRecord finding : findings) {
                 Experiment experiment = finding.toExperiment();
                 Callable<Judgement> replay = () -> EvidenceChecker.checkEvidence(

@@ -27,7 +27,6 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
-import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.FakeServices.Call;
@@ -144,7 +143,7 @@ class HttpRepeatsIT extends HttpTargetTestBase {
     }
 
     @Test
-    void aPassIsGivenOnlyWithItsLateCallAlsoIfTheCallerPollsForInvalidations() throws Exception {
+    void aPassIsGivenOnlyWithItsLateCallInAnEmbeddedCampaign() throws Exception {
         services.addService("entry", "", call -> {
             if (services.forwardCall(call, "a/x") != 200) {
                 scheduleCall(call, "a/late");
@@ -153,7 +152,7 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         });
         services.addService("a", "", call -> 200);
         TargetFactory factory = services.createFactory("path: /", "late_window_ms: 5000\nrepeats: 1");
-        factory.deferLateWork();
+        FakeCampaignLog.joinEmbedded(factory);
 
         assertThat(listAttempts(runExperiment(factory, "error:a.post.x@1")))
                 .containsExactly("a.post.late@1=200", "a.post.x@1=503");
@@ -173,25 +172,23 @@ class HttpRepeatsIT extends HttpTargetTestBase {
             return 200;
         });
         services.addService("a", "", call -> 200);
-        Path state = Files.createDirectory(directory.resolve("state"));
         FakeCampaignLog log = new FakeCampaignLog();
+        log.isEmbedded = true;
         String settings = "stateless: true\nrepeats: 1\nbuild_id: echo 1\nlate_window_ms: ";
         try (TargetFactory interrupted = services.createFactory("path: /", settings + 600_000)) {
-            ProvisionalAnswers answers = interrupted.deferLateWork().orElseThrow();
-            answers.beginSearch(state, false);
             interrupted.joinCampaign(log);
             Future<Evidence> answer = services.executor.submit(() -> runExperiment(interrupted, "error:a.post.x@1"));
             // The window follows the second run with the fault.
             await().atMost(LONG_TIMEOUT).until(() -> failedCallCount.get() >= 2 || answer.isDone());
             assertThatThrownBy(() -> answer.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
 
-            answers.abortWork();
+            interrupted.abortWork();
 
             assertThatThrownBy(answer::get).hasMessageContaining("the services have been stopped");
         }
         hasLateCall.set(true);
         TargetFactory resumed = services.createFactory("path: /", settings + 5000);
-        resumed.deferLateWork().orElseThrow().beginSearch(state, true);
+        resumed.markResumed();
         resumed.joinCampaign(log);
 
         assertThat(listAttempts(runExperiment(resumed, "error:a.post.x@1")))
@@ -255,7 +252,8 @@ class HttpRepeatsIT extends HttpTargetTestBase {
 
         assertThat(judgeEvidence(evidence, "error:a.post.x@1")).isEqualTo(Outcome.MISSING_EVIDENCE);
         assertThat(evidence.notes().remarks())
-                .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX + "the call a.post.x came after"));
+                .anyMatch(remark -> remark.kind() == RunNotes.Remark.Kind.GAP
+                        && remark.text().startsWith("the call a.post.x came after"));
     }
 
     @Test
@@ -360,34 +358,20 @@ class HttpRepeatsIT extends HttpTargetTestBase {
     }
 
     @Test
-    void theUnwatchedPassesOfAnEarlierReleaseAreNotResumed() throws Exception {
-        services.addService("entry", "", call -> 200);
-        Path state = Files.createDirectory(directory.resolve("state"));
-        Files.createFile(state.resolve("unconfirmed.jsonl"));
-        ProvisionalAnswers answers = services.createFactory("path: /", "build_id: echo 1")
-                .deferLateWork()
-                .orElseThrow();
-
-        answers.beginSearch(state, true);
-
-        assertThat(answers.pollInvalidation()).contains("without awaiting their late work");
-    }
-
-    @Test
     void onlyARequiredSetWithoutItsCallInvalidatesAResumedSearch() throws Exception {
         services.addService("entry", "", call -> services.forwardCall(call, "a/x"));
         services.addService("a", "", call -> 200);
         TargetFactory factory = services.createFactory("path: /", "repeats: 1");
-        ProvisionalAnswers answers = factory.deferLateWork().orElseThrow();
-        answers.beginSearch(directory, true);
+        FakeCampaignLog log = FakeCampaignLog.joinEmbedded(factory);
+        factory.markResumed();
         Experiment experiment = createExperiment("error:a.post.x@2");
 
         Evidence evidence = factory.openTarget().runTentative(experiment);
 
-        assertThat(evidence.notes().flakiness()).endsWith(RunNotes.UNREACHED_SUFFIX);
-        assertThat(answers.pollInvalidation()).isNull();
+        assertThat(evidence.notes().hasUnreachedFault()).isTrue();
+        assertThat(log.restartReasons).isEmpty();
         factory.openTarget().run(experiment);
-        assertThat(answers.pollInvalidation()).contains("was reached before the interruption");
+        assertThat(log.restartReasons).last().asString().contains("was reached before the interruption");
     }
 
     @Test
@@ -421,13 +405,11 @@ class HttpRepeatsIT extends HttpTargetTestBase {
                 "path: /",
                 "late_window_ms: 60000\nexpect: {command: 'test -z \"$LDFI_FAULTS\" ||"
                         + " { touch checking; until test -e stopped; do sleep 0.05; done; exit 1; }'}");
-        FakeCampaignLog log = new FakeCampaignLog();
-        ProvisionalAnswers answers = factory.deferLateWork().orElseThrow();
-        factory.joinCampaign(log);
+        FakeCampaignLog log = FakeCampaignLog.joinEmbedded(factory);
         Future<Evidence> answer = services.executor.submit(() -> runExperiment(factory, "error:a.post.x@1"));
         await().atMost(FakeServices.LONG_TIMEOUT).until(() -> Files.exists(directory.resolve("checking")));
 
-        answers.abortWork();
+        factory.abortWork();
         Files.createFile(directory.resolve("stopped"));
 
         assertThatThrownBy(answer::get).hasMessageContaining("the services have been stopped");

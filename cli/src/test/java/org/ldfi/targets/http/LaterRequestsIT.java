@@ -153,7 +153,7 @@ class LaterRequestsIT extends CampaignTestBase {
         Judgement judgement = judgeFaults(0, "queued_order " + arguments, ONE_RUN + check, ERROR);
 
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
-        assertThat(judgement.notes().remarks()).anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
+        assertThat(judgement.notes().remarks()).anyMatch(remark -> remark.kind() == RunNotes.Remark.Kind.GAP);
     }
 
     @Test
@@ -193,8 +193,7 @@ class LaterRequestsIT extends CampaignTestBase {
     private static void assertOutcome(Judgement judgement, Outcome expectedOutcome) {
         assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(expectedOutcome);
         assertThat(judgement.notes().flakiness()).isNull();
-        assertThat(judgement.notes().remarks())
-                .noneMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
+        assertThat(judgement.notes().remarks()).noneMatch(remark -> remark.kind() == RunNotes.Remark.Kind.GAP);
     }
 
     private Judgement judgeFaults(String role, String settings, String... faults) throws Exception {

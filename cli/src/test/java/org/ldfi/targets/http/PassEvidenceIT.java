@@ -29,7 +29,6 @@ import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
-import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
 
@@ -116,20 +115,20 @@ class PassEvidenceIT extends CampaignTestBase {
                 KEYED_CHECK.replace("_ID'", "_ID || { touch $LDFI_SCRATCH_DIRECTORY/$LDFI_RUN_ID.checked; exit 1; }'");
         String text = formatFile("disturbed_copy --after-check", check).replace("copies: 1\n", "");
         try (TargetFactory factory = createFactory(text)) {
-            ProvisionalAnswers answers = factory.deferLateWork().orElseThrow();
+            FakeCampaignLog log = FakeCampaignLog.joinEmbedded(factory);
             judgePlan(factory, "b");
-            assertThat(hasGap(judgePlan(factory, "a", ERROR))).isTrue();
+            judgePlan(factory, "a", ERROR);
+            assertThat(log.openGapsByKey).isNotEmpty();
 
-            assertThat(hasGap(judgePlan(factory, "b", ERROR))).isFalse();
+            judgePlan(factory, "b", ERROR);
 
-            assertThat(answers.pollInvalidation()).contains("disturbed each other");
-            assertThat(answers.listNotices()).noneMatch(notice -> notice.startsWith(RunNotes.GAP_PREFIX));
+            assertThat(log.restartReasons).anyMatch(reason -> reason.contains("disturbed each other"));
+            assertThat(log.openGapsByKey).isEmpty();
         }
     }
 
     private static boolean hasGap(Judgement judgement) {
-        return judgement.notes().remarks().stream()
-                .anyMatch(remark -> remark.text().startsWith(RunNotes.GAP_PREFIX));
+        return judgement.notes().remarks().stream().anyMatch(remark -> remark.kind() == RunNotes.Remark.Kind.GAP);
     }
 
     @Test

@@ -99,7 +99,7 @@ class RealServicesIT extends CampaignTestBase {
         CommandResult run =
                 runCampaign("out", services, "--fault-kinds=crash,error").assertExitCode(ExitCode.FINDINGS);
 
-        assertThat(run.err()).doesNotContain("Starting the search again");
+        assertThat(run.err()).doesNotContain("Starting the search again", "the search started again");
         assertThat(readResult("out").notices())
                 .anyMatch(notice -> notice.startsWith("outside the services file") && notice.endsWith("count"));
     }
@@ -112,13 +112,17 @@ class RealServicesIT extends CampaignTestBase {
         try (TestBed bed =
                 new TestBed(ServicesReader.parse(Files.readString(file), "services.yaml", file.getParent()))) {
             HttpTarget target = new HttpTarget(bed);
-            bed.discoveries.isPolled = true;
+            FakeCampaignLog log = new FakeCampaignLog();
+            log.isEmbedded = true;
+            bed.joinCampaign(log);
             target.run(BaselineRecorder.removeFaults(experiment));
             bed.withLease(
                     CopyPool.LeaseKind.EXCLUSIVE, first -> bed.withLease(CopyPool.LeaseKind.WATCH, second -> true));
 
             assertThat(target.run(experiment).passed()).isTrue();
-            assertThat(target.awaitConfirmation()).contains("disturbed each other");
+            assertThat(bed.interference.hasUnverifiedAnswers()).isTrue();
+            target.verifyAnswers();
+            assertThat(log.restartReasons).anyMatch(reason -> reason.contains("disturbed each other"));
             assertThat(target.run(experiment).passed()).isFalse();
         }
     }
@@ -132,7 +136,7 @@ class RealServicesIT extends CampaignTestBase {
             assertThat(runCampaign("out", services, "--fault-kinds=crash,error", "--max-experiments=" + experimentCount)
                             .assertExitCode(ExitCode.INCOMPLETE)
                             .err())
-                    .doesNotContain("Starting the search again");
+                    .doesNotContain("Starting the search again", "the search started again");
         }
         Files.writeString(configuration, "");
 

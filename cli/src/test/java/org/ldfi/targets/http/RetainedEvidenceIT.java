@@ -301,8 +301,8 @@ class RetainedEvidenceIT extends CampaignTestBase {
     void theFailuresOfALocalCampaignWhoseServicesBrokeMakeItsResumeNotFlaky() throws Exception {
         String services = formatFront("full_disk") + formatService("store", "leaf", 1) + "stateless: true";
         FakeCampaignLog log = new FakeCampaignLog();
+        log.isEmbedded = true;
         try (TargetFactory factory = createFactory(log, 0, services)) {
-            factory.deferLateWork();
             assertThat(factory.openTarget()
                             .run(HttpTargetTestBase.createExperiment("error:store.get.item@1"))
                             .passed())

@@ -67,6 +67,16 @@ public record SpecTargetProvider(Function<PinnedTarget, TargetSpec> resolver, Me
         }
 
         @Override
+        public boolean needsVerification() {
+            return delegate.needsVerification();
+        }
+
+        @Override
+        public void verifyAnswers() throws TargetException {
+            delegate.verifyAnswers();
+        }
+
+        @Override
         public Map<String, String> checkBuild(boolean isUnversioned) {
             Map<String, String> checksums = new TreeMap<>(delegate.checkBuild(isUnversioned));
             checksums.putAll(specChecksums);

@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.FailureWitnesses;
-import org.ldfi.campaign.state.TargetChecks;
 import org.ldfi.model.Experiment;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.Search;
@@ -129,9 +128,9 @@ final class CampaignQueue implements TaskListener {
                 .getControlExperiment(campaign.getSearch().getOptions());
     }
 
-    TaskEntry createControlEntry() {
+    TaskEntry createControlEntry(long taskId) {
         Experiment experiment = SolverCodec.decodeExperiment(getControlExperiment());
-        return new TaskEntry(this, new Task.Run(TargetChecks.CONTROL_TASK_ID, 0, 0, experiment, Purpose.AUDIT, true));
+        return new TaskEntry(this, new Task.Run(taskId, 0, 0, experiment, Purpose.AUDIT, true));
     }
 
     /** Moves {@code entry} to the collection that its counters call for. */

@@ -15,6 +15,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.state.Campaign;
+import org.ldfi.campaign.state.TargetChecks;
+import org.ldfi.campaign.state.Verifications;
 import org.ldfi.solver.Task;
 
 /**
@@ -116,6 +118,7 @@ final class Dispatcher {
                 .filter(queue -> queue.campaign.needsTargetChecks() && queue.isComplete())
                 .toList();
         assignControlRuns(completeQueues::contains, served);
+        assignVerifications(served);
         if (!hasWork()) {
             return served;
         }
@@ -166,11 +169,34 @@ final class Dispatcher {
                             && session.hasFreeSlot()
                             && session.needsControlRun(queue)
                             && !turns.awaitsOtherMachine(session, queue)) {
-                        TaskEntry entry = queue.createControlEntry();
+                        TaskEntry entry = queue.createControlEntry(TargetChecks.CONTROL_TASK_ID);
                         session.addLease(entry, nowMs);
                         session.grantedEntries.add(entry);
                         served.add(session);
                     }
+                }
+            }
+        }
+    }
+
+    /** A verification needs no free slot, because its worker abandons the campaign's other tasks. */
+    private void assignVerifications(Set<Session> served) {
+        for (CampaignQueue queue : queuesById.values()) {
+            Verifications verifications = queue.campaign.getVerifications();
+            if (!verifications.isDue(nowMs)) {
+                continue;
+            }
+            for (Session session : sessions.getSessions()) {
+                TaskEntry entry = queue.createControlEntry(Verifications.TASK_ID);
+                if (session.isWaiting()
+                        && session.pendingRequestCount == 0
+                        && verifications.needsVerification(session.identity)
+                        && !session.holdsLease(entry)
+                        && !session.isBackingOff(queue, nowMs)
+                        && !turns.awaitsOtherMachine(session, queue)) {
+                    session.addLease(entry, nowMs);
+                    session.grantedEntries.add(entry);
+                    served.add(session);
                 }
             }
         }
@@ -333,7 +359,9 @@ final class Dispatcher {
     }
 
     private boolean hasWork(CampaignQueue queue) {
-        return queue.hasWork() && !(throttled && queue.startsWithBatch());
+        return queue.hasWork()
+                && !(throttled && queue.startsWithBatch())
+                && !queue.campaign.getVerifications().isDue(nowMs);
     }
 
     private void updateThrottle() {

@@ -5,7 +5,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.state.FailureWitnesses;
-import org.ldfi.campaign.state.TargetChecks;
 import org.ldfi.solver.Task;
 
 /** The scheduling state of a task that is open, or that was closed while a worker still holds it. */
@@ -40,9 +39,9 @@ final class TaskEntry {
         this.task = task;
     }
 
-    /** Returns whether this is one worker's control run, which is not a task of the search. */
+    /** Returns whether this is one worker's control run or verification, which is not a task of the search. */
     boolean isControl() {
-        return task.id() == TargetChecks.CONTROL_TASK_ID;
+        return task.id() < 0;
     }
 
     boolean isProbe() {

@@ -118,7 +118,8 @@ final class VerdictGate {
         }
         List<Campaign> concluded = new ArrayList<>();
         for (Campaign campaign : term.state.getRunningCampaigns()) {
-            if (proposingCampaignIds.contains(campaign.getId())) {
+            if (proposingCampaignIds.contains(campaign.getId())
+                    || campaign.getVerifications().isPending(term.state.getMembership(), nowMs)) {
                 continue;
             }
             boolean hasConclusion = campaign.getUnpublishedSize() >= 0;
@@ -129,6 +130,7 @@ final class VerdictGate {
                 StopProposal.Builder stop = StopProposal.newBuilder()
                         .setCampaignId(campaign.getId())
                         .setReason(spentBudget)
+                        .addAllLostWorkers(campaign.getVerifications().listLostWorkers(term.state.getMembership()))
                         .setMessage(describeDegradation(campaign));
                 proposeConclusion(campaign.getId(), Command.newBuilder().setStop(stop));
             } else if (hasConclusion && findUncheckedMembers(campaign).isEmpty()) {

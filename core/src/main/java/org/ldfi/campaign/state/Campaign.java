@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -43,6 +44,7 @@ public final class Campaign {
     private final TargetChecks targetChecks;
     private final FailureWitnesses witnesses;
     private final Discoveries discoveries;
+    private final Verifications verifications;
     private @Nullable Running running;
     /** The replay of an ended campaign that is about to be resumed. It is a cache, which no snapshot holds. */
     private @Nullable HistoryReplay replay;
@@ -60,6 +62,7 @@ public final class Campaign {
         this.summary = record.getStatusBuilder().getSummaryBuilder();
         this.data = data;
         this.discoveries = new Discoveries(initialRecord.getDiscoveries());
+        this.verifications = new Verifications(this, record);
         this.targetChecks = new TargetChecks(initialRecord.getTargetChecks(), summary);
         this.witnesses = new FailureWitnesses(initialRecord.getFailureWitnessesList(), targetChecks);
         this.countedTaskIds = SolverCodec.decodeBitSet(initialRecord.getCountedTaskIds());
@@ -133,6 +136,10 @@ public final class Campaign {
         return discoveries;
     }
 
+    public Verifications getVerifications() {
+        return verifications;
+    }
+
     public FailureWitnesses getWitnesses() {
         return witnesses;
     }
@@ -162,14 +169,12 @@ public final class Campaign {
         return CompleteSizes.getUnpublishedSize(record);
     }
 
-    /** Returns the spent budget, flaky sets or untested handlers that keep a running campaign from going on, if any. */
+    /** Returns the spent budget or flaky sets that keep a running campaign from going on, if any. */
     public StopReason findSpentBudget(long timeMs) {
-        boolean isOverTime = getElapsedMs(timeMs) >= CampaignData.toLimit(record.getMaxDurationMs());
         return switch (getSearch().getStatus()) {
             case BUDGET_EXHAUSTED -> StopReason.STOP_REASON_MAX_EXPERIMENTS;
             case FLAKY -> StopReason.STOP_REASON_FLAKY;
-            case UNTESTED -> StopReason.STOP_REASON_UNTESTED;
-            default -> isOverTime ? StopReason.STOP_REASON_MAX_DURATION : StopReason.STOP_REASON_NONE;
+            default -> isOverTime(timeMs) ? StopReason.STOP_REASON_MAX_DURATION : StopReason.STOP_REASON_NONE;
         };
     }
 
@@ -229,18 +234,19 @@ public final class Campaign {
             String reason = discoveries.applyReport(report, data, membership, summary.getTargetVersion());
             if (running == null
                     && Verdicts.applyLateDiscoveries(
-                            record,
-                            reason,
-                            discoveries.getGapNotices(),
-                            discoveries.getCoverage().build())) {
+                            record, reason, discoveries.getCoverage().build())) {
                 record.setEndCount(record.getEndCount() + 1);
                 requireEndRecord(step);
             }
             restartSearchIfDue();
         }
-        return report.getTaskId() == Discoveries.TASK_ID || discoveries.isOutdated(report)
-                ? Disposition.DISPOSITION_DISCARDED
-                : new ReportHandler(this, record, countedTaskIds).applyReport(report, worker, membership, step);
+        if (report.getTaskId() == Discoveries.TASK_ID || discoveries.isOutdated(report)) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
+        Disposition disposition =
+                new ReportHandler(this, record, countedTaskIds).applyReport(report, worker, membership, step);
+        verifications.applyReport(report, worker, disposition);
+        return disposition;
     }
 
     /** Discards the results that a discovery has invalidated. Their time still counts toward the budget. */
@@ -273,6 +279,7 @@ public final class Campaign {
             summary.setCompleteUpTo(size);
             ProgressSampler.addSample(record, running.search(), getElapsedMs(step.timeMs()));
         } else if (record.getLastResultIndex() <= proposal.getBarrierIndex()) {
+            verifications.removeLostWorkers(verifications.listLostWorkers(membership));
             issueFinalVerdict(running.search(), step);
         }
     }
@@ -282,8 +289,12 @@ public final class Campaign {
             summary.setCompleteUpTo(0).setHasEmptyScope(true);
             endCampaign(StopReason.STOP_REASON_UNTESTED, ScopeCheck.describeEmptyScope(search.getOptions()), step);
         } else {
+            boolean isVerificationLate = verifications.isDue(step.timeMs()) && isOverTime(step.timeMs());
             summary.setCompleteUpTo(summary.getMaxFaults());
-            endCampaign(StopReason.STOP_REASON_COMPLETE, "", step);
+            endCampaign(
+                    isVerificationLate ? StopReason.STOP_REASON_MAX_DURATION : StopReason.STOP_REASON_COMPLETE,
+                    "",
+                    step);
         }
     }
 
@@ -304,6 +315,7 @@ public final class Campaign {
                 && (step.hasCurrentSearch()
                         || step.hasEndRecords()
                         || getForeignReplay().inheritStop(stop.getReason()))) {
+            verifications.removeLostWorkers(stop.getLostWorkersList());
             endCampaign(stop.getReason(), stop.getMessage(), step);
         }
     }
@@ -402,7 +414,9 @@ public final class Campaign {
             data.addBudgetChange(definition.getMaxExperiments());
             getSearch().setMaxExperiments(CampaignData.toLimit(definition.getMaxExperiments()));
         }
-        record.setMaxExperiments(definition.getMaxExperiments()).setMaxDurationMs(definition.getMaxDurationMs());
+        record.setMaxExperiments(definition.getMaxExperiments())
+                .setMaxDurationMs(definition.getMaxDurationMs())
+                .setVerificationTimeMs(definition.getVerificationTimeMs());
         if (hasCurrentSearch()) {
             trackCompleteSize(step);
         }
@@ -477,6 +491,8 @@ public final class Campaign {
                 .clearMayHaveEnded()
                 .clearHasUnknownResult()
                 .clearWorkerShare()
+                .clearUnverifiedWorkers()
+                .clearHasLostVerification()
                 .setInheritedExperimentCount(data.getExperimentCount());
         return discardedCount;
     }
@@ -496,6 +512,7 @@ public final class Campaign {
         Search search = getSearch();
         summary.setStopReason(reason);
         fillStatus(record.getStatusBuilder(), search, step.timeMs());
+        verifications.fillStatus(record.getStatusBuilder());
         witnesses.fillStatus(record.getStatusBuilder(), search.getFindings());
         record.getStatusBuilder().addAllUnansweredFailures(discoveries.listUnansweredFailures(search));
         ProgressSampler.addSample(record, search, summary.getElapsedMs());
@@ -504,8 +521,7 @@ public final class Campaign {
         } else {
             getForeignReplay().archiveResult();
         }
-        Verdicts.setVerdict(
-                summary, Verdicts.addGaps(record.getStatusBuilder(), discoveries.getGapNotices(), reason), message);
+        Verdicts.setVerdict(summary, Verdicts.applyGaps(record.getStatusBuilder(), reason), message);
         record.clearProgress().setEndedAtMs(step.timeMs()).setEndCount(record.getEndCount() + 1);
         failedAttempts.removeAllTasks();
         running = null;
@@ -532,11 +548,16 @@ public final class Campaign {
         status.addAllNotices(targetChecks.listNotices())
                 .addAllNotices(discoveries.listNotices())
                 .setCoverage(discoveries.getCoverage());
+        search.listGaps().forEach(gap -> status.getCoverageBuilder().addOpenGaps(CoverageCodec.encodeGap(gap)));
         if (record.getDiscardedExperimentCount() > 0) {
             status.addNotices(
                     "another version of ldfi ran " + record.getDiscardedExperimentCount()
                             + " experiments; they are no longer counted, because it may inject a fault into real services differently");
         }
+    }
+
+    boolean isOverTime(long timeMs) {
+        return getElapsedMs(timeMs) >= CampaignData.toLimit(record.getMaxDurationMs());
     }
 
     long getElapsedMs(long timeMs) {

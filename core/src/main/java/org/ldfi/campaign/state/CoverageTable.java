@@ -3,10 +3,12 @@ package org.ldfi.campaign.state;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.proto.CoverageMessage;
 import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.GapMessage;
 import org.ldfi.campaign.proto.ScopeLimitMessage;
+import org.ldfi.model.CoverageGap;
 
 /** The coverage gaps and scope limits of one campaign: a fold over its discoveries, in which the last one with a key wins. */
 final class CoverageTable {
@@ -20,6 +22,12 @@ final class CoverageTable {
                     List.of(gap.getKind(), gap.getSubject()),
                     gap,
                     (previous, next) -> previous.hasWaiverReason() ? previous : next);
+        }
+        if (!discovery.getGapNotice().isEmpty()) {
+            CoverageGap gap = CoverageGap.ofLegacyNotice(discovery.getGapNotice());
+            gapsByKey.put(
+                    List.of(gap.kind(), gap.message()),
+                    CoverageCodec.encodeGap(gap).build());
         }
         if (discovery.hasLimit()) {
             ScopeLimitMessage limit = discovery.getLimit();

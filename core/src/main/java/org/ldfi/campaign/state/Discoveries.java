@@ -4,19 +4,18 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.DiscoveryKey;
 import org.ldfi.campaign.proto.CoverageMessage;
 import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.DiscoveryRecord;
+import org.ldfi.campaign.proto.FailedRun;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.ScopeLimit;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
-import org.ldfi.solver.proto.ExperimentMessage;
 
 /** The logged {@linkplain CampaignContext discoveries} of one campaign, and the rules for the results that they invalidate. */
 public final class Discoveries {
@@ -30,7 +29,6 @@ public final class Discoveries {
 
     private final List<Discovery> discoveries = new ArrayList<>();
     private final Set<DiscoveryKey> keys = new HashSet<>();
-    private final Set<String> gapNotices = new TreeSet<>();
     private final DiscoveryRecord.Builder record;
     private CoverageTable coverage = new CoverageTable();
     private boolean needsOneMachine;
@@ -60,7 +58,7 @@ public final class Discoveries {
                         && !targetVersion.equals(discovery.getTargetVersion());
                 String reason = isOtherBuild ? "" : findRestartReason(discovery, data, membership);
                 Discovery.Builder logged = discovery.toBuilder().setRestartReason(reason);
-                addDiscovery((isOtherBuild ? logged.clearGap().clearGapNotice() : logged).build());
+                addDiscovery((isOtherBuild ? logged.clearGap() : logged).build());
                 if (!reason.isEmpty()) {
                     record.setPendingRestartReason(reason);
                     lastReason = reason;
@@ -94,11 +92,6 @@ public final class Discoveries {
         keys.add(DiscoveryKey.of(discovery));
         coverage.applyDiscovery(discovery);
         needsOneMachine |= discovery.getNeedsOneMachine();
-        if (!discovery.getRestartReason().isEmpty()) {
-            gapNotices.clear();
-        } else if (!discovery.getGapNotice().isEmpty()) {
-            gapNotices.add(discovery.getGapNotice());
-        }
     }
 
     /** Returns whether {@code report} belongs to an earlier search, or is a pass that began without a failure of its experiment. */
@@ -117,22 +110,20 @@ public final class Discoveries {
         return false;
     }
 
-    /** Returns the coverage gaps that were logged during the current search. */
-    Set<String> getGapNotices() {
-        return gapNotices;
-    }
-
     CoverageMessage.Builder getCoverage() {
         CoverageMessage.Builder message = coverage.toMessage();
         return needsOneMachine ? message.addLimits(CoverageCodec.encodeLimit(TURN_LIMIT)) : message;
     }
 
     /** Returns the logged failures whose experiments have no result in {@code search}. */
-    List<ExperimentMessage> listUnansweredFailures(Search search) {
+    List<FailedRun> listUnansweredFailures(Search search) {
         return discoveries.stream()
                 .filter(discovery -> discovery.hasFailedExperiment()
                         && search.findJudgement(SolverCodec.decodeExperiment(discovery.getFailedExperiment())) == null)
-                .map(Discovery::getFailedExperiment)
+                .map(discovery -> FailedRun.newBuilder()
+                        .setExperiment(discovery.getFailedExperiment())
+                        .setReason(discovery.getFailureReason())
+                        .build())
                 .distinct()
                 .toList();
     }
@@ -162,7 +153,6 @@ public final class Discoveries {
         discoveries.clear();
         keys.clear();
         coverage = new CoverageTable();
-        gapNotices.clear();
         record.clear();
         needsOneMachine = false;
     }

@@ -153,7 +153,7 @@ public final class TargetChecks {
         ReportId reportId = new ReportId(worker, report.getSequence());
         FailureKind kind = report.getFailure().getKind();
         boolean hasControlFailed =
-                report.getTaskId() == CONTROL_TASK_ID && report.hasFailure() && kind != FailureKind.FAILURE_KIND_WORKER;
+                report.getTaskId() < 0 && report.hasFailure() && kind != FailureKind.FAILURE_KIND_WORKER;
         if (kind == FailureKind.FAILURE_KIND_INFRASTRUCTURE || hasControlFailed) {
             recordProblem(reportId, false, report.getFailure().getMessage());
             return null;

@@ -1,6 +1,5 @@
 package org.ldfi.campaign.state;
 
-import java.util.Set;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -26,13 +25,9 @@ final class Verdicts {
                 .setStopMessage(message);
     }
 
-    /** Adds {@code gapNotices} to the {@code status} of a campaign that ends for {@code reason}, and returns the reason that they leave. */
-    static StopReason addGaps(CampaignStatus.Builder status, Set<String> gapNotices, StopReason reason) {
-        gapNotices.stream()
-                .filter(notice -> !status.getNoticesList().contains(notice))
-                .forEach(status::addNotices);
-        if ((gapNotices.isEmpty() && status.getCoverage().getOpenGapsCount() == 0)
-                || status.getSummary().getCompleteUpTo() == 0) {
+    /** Withdraws the complete sizes of a {@code status} with an open gap, and returns the stop reason that replaces {@code reason}. */
+    static StopReason applyGaps(CampaignStatus.Builder status, StopReason reason) {
+        if (status.getCoverage().getOpenGapsCount() == 0 || status.getSummary().getCompleteUpTo() == 0) {
             return reason;
         }
         status.getSummaryBuilder().setCompleteUpTo(0);
@@ -53,15 +48,13 @@ final class Verdicts {
         return true;
     }
 
-    /** Returns whether an ended campaign has changed, by a {@code restartReason} that is not empty or by new {@code gapNotices}. */
-    static boolean applyLateDiscoveries(
-            CampaignRecord.Builder record, String restartReason, Set<String> gapNotices, CoverageMessage coverage) {
+    /** Returns whether an ended campaign has changed, by a {@code restartReason} that is not empty or by a new gap in {@code coverage}. */
+    static boolean applyLateDiscoveries(CampaignRecord.Builder record, String restartReason, CoverageMessage coverage) {
         if (!restartReason.isEmpty()) {
             retractCoverage(record, restartReason);
             return true;
         }
-        if (record.getStatusBuilder().getNoticesList().containsAll(gapNotices)
-                && record.getStatusBuilder().getCoverage().getOpenGapsList().containsAll(coverage.getOpenGapsList())) {
+        if (record.getStatusBuilder().getCoverage().getOpenGapsList().containsAll(coverage.getOpenGapsList())) {
             return false;
         }
         CoverageMessage.Builder stated = record.getStatusBuilder().getCoverageBuilder();
@@ -69,7 +62,7 @@ final class Verdicts {
                 .filter(gap -> !stated.getOpenGapsList().contains(gap))
                 .toList());
         CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
-        StopReason reason = addGaps(record.getStatusBuilder(), gapNotices, summary.getStopReason());
+        StopReason reason = applyGaps(record.getStatusBuilder(), summary.getStopReason());
         if (reason != summary.getStopReason()) {
             setVerdict(summary.setRetractedVerdict(summary.getVerdict()), reason, "");
         }

@@ -22,6 +22,8 @@ final class Attempt {
     boolean hasSharedHeap;
     /** Whether the worker interrupted this attempt to save memory. Only the event loop uses it. */
     boolean isShed;
+    /** Whether the worker interrupted this attempt because its search is over. Only the event loop uses it. */
+    boolean isAbandoned;
 
     private final @Nullable Experiment control;
     private final @Nullable ByteString script;

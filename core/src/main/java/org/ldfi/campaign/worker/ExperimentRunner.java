@@ -9,6 +9,7 @@ import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.state.TargetChecks;
+import org.ldfi.campaign.state.Verifications;
 import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.BuildChangedException;
@@ -47,7 +48,7 @@ final class ExperimentRunner {
     /** The latest pass on this worker, which shows its version; null once a control run has failed since. */
     private volatile @Nullable Judgement lastPass;
 
-    /** Whether the search has started again, so that an interruption is no failure of the target. */
+    /** Whether the search has started again or is being verified, so that an interruption is no failure of the target. */
     volatile boolean isAbandoned;
 
     /**
@@ -79,7 +80,9 @@ final class ExperimentRunner {
             SearchWorker search, Task.Run task, boolean needsFreshTarget, @Nullable Experiment control) {
         try {
             try {
-                return runAndReport(search, task, needsFreshTarget, control);
+                return task.id() == Verifications.TASK_ID
+                        ? verifyAnswers()
+                        : runAndReport(search, task, needsFreshTarget, control);
             } catch (LimitExceededException exception) {
                 return reportLimit(search, exception, control);
             }
@@ -92,6 +95,20 @@ final class ExperimentRunner {
                     Reports.ofFailure(FailureKind.FAILURE_KIND_INFRASTRUCTURE, exception.getMessage(), false);
             report.getFailureBuilder().setIsBuildChanged(exception instanceof BuildChangedException);
             return report;
+        }
+    }
+
+    private TaskReport.Builder verifyAnswers() throws TargetException {
+        TargetPool.AcquiredTarget acquired = targets.acquireTarget(false);
+        try {
+            // A factory that has replaced a failed one lacks the earlier answers.
+            boolean hasAnswers = acquired.factory().needsVerification();
+            if (hasAnswers) {
+                acquired.factory().verifyAnswers();
+            }
+            return TaskReport.newBuilder().setNeedsVerification(!hasAnswers);
+        } finally {
+            targets.releaseTarget(acquired, true);
         }
     }
 
@@ -145,7 +162,8 @@ final class ExperimentRunner {
         TaskReport.Builder report = result == null
                 ? Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget())
                 : toReport(task, result);
-        report.putAllBuildChecksums(run.buildChecksums());
+        report.putAllBuildChecksums(run.buildChecksums())
+                .setNeedsVerification(run.acquired().factory().needsVerification());
         Judgement judgement = result == null ? null : result.judgement();
         // A probe passes whatever the target did in it, so it shows nothing about this machine.
         if (control == null || (!task.experiment().isProbe() && recordIfPassed(judgement))) {

@@ -84,6 +84,17 @@ final class Slots {
                 .forEach(Attempt::interrupt);
     }
 
+    /** Gives back the campaign's queued tasks, and interrupts the started ones, whose results are then discarded. */
+    void abandonTasks(LoadedCampaign campaign) {
+        queue.removeIf(attempt -> attempt.campaign.equals(campaign) && campaign.taskIds.remove(attempt.task.id()));
+        for (Attempt attempt : startedAttempts) {
+            if (attempt.campaign.equals(campaign)) {
+                attempt.isAbandoned = true;
+                attempt.interrupt();
+            }
+        }
+    }
+
     /** Gives back the queued tasks, and interrupts all but the first {@code keptCount} of the running solver jobs. */
     void shedTasks(int keptCount) {
         queue.forEach(attempt -> attempt.campaign.taskIds.remove(attempt.task.id()));
@@ -167,6 +178,13 @@ final class Slots {
         startedAttempts.remove(attempt);
         campaign.runningJobCount -= attempt.task instanceof Task.Solve ? 1 : 0;
         campaign.taskIds.remove(attempt.task.id());
+        if (attempt.isAbandoned) {
+            report.clearControl()
+                    .clearOutcome()
+                    .getFailureBuilder()
+                    .setKind(FailureKind.FAILURE_KIND_WORKER)
+                    .setMessage("the search ended during the task");
+        }
         boolean isOutOfMemory = report.getFailure().getKind() == FailureKind.FAILURE_KIND_MEMORY;
         if (isOutOfMemory) {
             memory.lowerLimit();

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.MachineIds;
 import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.proto.CampaignUpdate;
@@ -23,6 +24,7 @@ import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.state.Discoveries;
+import org.ldfi.campaign.state.Verifications;
 import org.ldfi.solver.SearchVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -303,18 +305,20 @@ public final class Worker {
 
     private WorkerDiscoveries createDiscoveries(long campaignId) {
         int initialResetCount = resetCount;
-        return new WorkerDiscoveries(discoveries -> loop.execute(() -> {
-            // After a reset, campaignId may name another campaign.
-            if (resetCount == initialResetCount) {
-                reporter.addReport(
-                        TaskReport.newBuilder()
-                                .setCampaignId(campaignId)
-                                .setTaskId(Discoveries.TASK_ID)
-                                .addAllDiscoveries(discoveries)
-                                .build(),
-                        true);
-            }
-        }));
+        return new WorkerDiscoveries(
+                options.machine().equals(MachineIds.EMBEDDED),
+                discoveries -> loop.execute(() -> {
+                    // After a reset, campaignId may name another campaign.
+                    if (resetCount == initialResetCount) {
+                        reporter.addReport(
+                                TaskReport.newBuilder()
+                                        .setCampaignId(campaignId)
+                                        .setTaskId(Discoveries.TASK_ID)
+                                        .addAllDiscoveries(discoveries)
+                                        .build(),
+                                true);
+                    }
+                }));
     }
 
     private void scheduleAdvance(LoadedCampaign campaign) {
@@ -341,6 +345,10 @@ public final class Worker {
         boolean hasNewJob = false;
         for (LoadedCampaign.PendingLease pending : campaign.pollReadyLeases()) {
             hasNewJob |= pending.lease.getTask().hasJob();
+            if (pending.lease.getTask().getId() == Verifications.TASK_ID) {
+                runner.abandonExperiments();
+                slots.abandonTasks(campaign);
+            }
             slots.enqueueAttempt(new Attempt(campaign, runner, pending.lease, pending.attachment));
         }
         // A merge waits for running solver jobs, and would block every other task meanwhile.

@@ -22,6 +22,7 @@ import org.ldfi.solver.SolverCodec;
 
 /** One worker's copy of a campaign's discoveries, and those of its own that it has not seen in the log yet. It is thread-safe. */
 final class WorkerDiscoveries implements CampaignContext {
+    private final boolean isEmbedded;
     private final Consumer<List<Discovery>> reporter;
     private final List<String> loggedTexts = new ArrayList<>();
     private final Set<DiscoveryKey> knownKeys = new HashSet<>();
@@ -34,7 +35,8 @@ final class WorkerDiscoveries implements CampaignContext {
     volatile CampaignDefinition definition = CampaignDefinition.getDefaultInstance();
 
     /** {@code reporter} gets all pending discoveries with each new one, so that reordered reports keep their order. */
-    WorkerDiscoveries(Consumer<List<Discovery>> reporter) {
+    WorkerDiscoveries(boolean isEmbedded, Consumer<List<Discovery>> reporter) {
+        this.isEmbedded = isEmbedded;
         this.reporter = reporter;
     }
 
@@ -60,6 +62,11 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     @Override
+    public boolean isEmbedded() {
+        return isEmbedded;
+    }
+
+    @Override
     public List<Request> listRequests() {
         return SolverCodec.decodeOptions(definition.getSearchOptions()).requests();
     }
@@ -80,14 +87,11 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     @Override
-    public void addFailure(String text, Experiment experiment) {
-        reportDiscovery(
-                Discovery.newBuilder().setText(text).setFailedExperiment(SolverCodec.encodeExperiment(experiment)));
-    }
-
-    @Override
-    public void addGap(String text, String notice) {
-        reportDiscovery(Discovery.newBuilder().setText(text).setGapNotice(notice));
+    public void addFailure(String text, Experiment experiment, String reason) {
+        reportDiscovery(Discovery.newBuilder()
+                .setText(text)
+                .setFailureReason(reason)
+                .setFailedExperiment(SolverCodec.encodeExperiment(experiment)));
     }
 
     @Override
@@ -100,7 +104,9 @@ final class WorkerDiscoveries implements CampaignContext {
         Discovery.Builder discovery = Discovery.newBuilder().setText(text);
         GapMessage.Builder message = CoverageCodec.encodeGap(gap);
         if (closure instanceof GapClosure.Finding finding) {
-            discovery.setFailedExperiment(SolverCodec.encodeExperiment(finding.experiment()));
+            discovery
+                    .setFailureReason(gap.message())
+                    .setFailedExperiment(SolverCodec.encodeExperiment(finding.experiment()));
             message.setFailedFaults(finding.experiment().faults().toString());
         } else if (closure instanceof GapClosure.FurtherTest test) {
             message.setTestName(test.name());

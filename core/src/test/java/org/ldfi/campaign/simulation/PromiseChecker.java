@@ -189,6 +189,11 @@ final class PromiseChecker {
         return items;
     }
 
+    /** A search that starts again uses its task ids again. */
+    void clearCountedTasks() {
+        countedTasks.clear();
+    }
+
     private void checkAcknowledgement(TaskReport report, Disposition disposition) {
         TaskKey task = new TaskKey(report.getCampaignId(), report.getTaskId());
         switch (disposition) {

@@ -18,6 +18,7 @@ import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.FailureKind;
+import org.ldfi.campaign.proto.GapMessage;
 import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
@@ -43,6 +44,11 @@ import org.ldfi.solver.proto.TaskMessage;
 
 /** Which reports may decide or retract the verdict on a target that is deployed on the workers' machines. */
 class ReportAcceptanceTest extends DeployedTargetTestBase {
+    private static final GapMessage LATE_CALL_GAP = GapMessage.newBuilder()
+            .setKind("late-call")
+            .setMessage("a late call")
+            .build();
+
     @Test
     void aLateFailureOfAMemberRetractsTheVerdict() {
         awaitPass(definePassingCampaign());
@@ -127,12 +133,12 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aGapThatNoResultCarriesPreventsTheVerdictOfItsSearch(boolean restartsSearch) {
+    void aGapThatNoResultCarriesPreventsTheVerdict(boolean restartsSearch) {
         long id = cluster.submit(definePassingCampaign().setExperimentDelayMs(1_000));
         TaskReport.Builder report = TaskReport.newBuilder()
                 .setCampaignId(id)
                 .setTaskId(Discoveries.TASK_ID)
-                .addDiscoveries(Discovery.newBuilder().setText("gap").setGapNotice("a late call"));
+                .addDiscoveries(Discovery.newBuilder().setText("gap").setGap(LATE_CALL_GAP));
         if (restartsSearch) {
             report.addDiscoveries(Discovery.newBuilder().setText("restart").setRestartReason("one copy"));
         }
@@ -140,10 +146,8 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
         sendReport(report);
 
         cluster.awaitEnd(id, 10 * TIMEOUT_MS);
-        assertThat(cluster.getStatus(id).getSummary().getVerdict())
-                .isEqualTo(restartsSearch ? Verdict.VERDICT_NO_BUG : Verdict.VERDICT_INCOMPLETE);
-        assertThat(cluster.getStatus(id).getNoticesList().contains("a late call"))
-                .isEqualTo(!restartsSearch);
+        assertThat(cluster.getStatus(id).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        assertThat(cluster.getStatus(id).getCoverage().getOpenGapsList()).containsExactly(LATE_CALL_GAP);
     }
 
     @Test
@@ -153,14 +157,14 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
         sendReport(TaskReport.newBuilder()
                 .setCampaignId(1)
                 .setTaskId(Discoveries.TASK_ID)
-                .addDiscoveries(Discovery.newBuilder().setText("gap").setGapNotice("a late call")));
+                .addDiscoveries(Discovery.newBuilder().setText("gap").setGap(LATE_CALL_GAP)));
 
         CampaignSummary summary = cluster.awaitEnd(1, TIMEOUT_MS);
         assertThat(summary.getRetractedVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
         assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
         assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_UNTESTED);
         assertThat(summary.getCompleteUpTo()).isZero();
-        assertThat(cluster.getStatus(1).getNoticesList()).contains("a late call");
+        assertThat(cluster.getStatus(1).getCoverage().getOpenGapsList()).containsExactly(LATE_CALL_GAP);
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.ldfi.campaign.TargetProvider;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultFilter;
@@ -31,6 +32,14 @@ final class SimulatedTarget {
     boolean runsSessionsInOrder = true;
     /** While it is set, a factory's start fails, and that factory repeats the failure from then on. */
     boolean failsToStart;
+
+    /** While it is set, the answers need a verification, which it performs. */
+    Verifier verifier;
+
+    @FunctionalInterface
+    interface Verifier {
+        void verifyAnswers(String host, CampaignContext campaign) throws TargetException;
+    }
 
     /** Gives the answers that the behaviours replace. */
     Target delegate;
@@ -61,6 +70,22 @@ final class SimulatedTarget {
     TargetProvider.Factory createFactory(String host) {
         return new TargetProvider.Factory() {
             private boolean hasFailed;
+            private CampaignContext campaign;
+
+            @Override
+            public void joinCampaign(CampaignContext newCampaign) {
+                campaign = newCampaign;
+            }
+
+            @Override
+            public boolean needsVerification() {
+                return verifier != null;
+            }
+
+            @Override
+            public void verifyAnswers() throws TargetException {
+                verifier.verifyAnswers(host, campaign);
+            }
 
             @Override
             public Target openTarget() throws TargetException {

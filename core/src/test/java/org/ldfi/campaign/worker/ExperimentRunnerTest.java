@@ -80,7 +80,7 @@ class ExperimentRunnerTest {
         TargetPool pool = new TargetPool(
                 pinned -> () -> isMachineBroken ? brokenTarget : emulator,
                 PinnedTarget.getDefaultInstance(),
-                new WorkerDiscoveries(discoveries -> {}));
+                new WorkerDiscoveries(false, discoveries -> {}));
         CampaignDefinition definition = Definitions.createDefinition(
                         "example", 1, List.of(request), SearchOptions.Mode.WHOLE_RUN)
                 .build();
@@ -170,6 +170,8 @@ class ExperimentRunnerTest {
 
     private static TargetPool createPool(Target target) {
         return new TargetPool(
-                pinned -> () -> target, PinnedTarget.getDefaultInstance(), new WorkerDiscoveries(discoveries -> {}));
+                pinned -> () -> target,
+                PinnedTarget.getDefaultInstance(),
+                new WorkerDiscoveries(false, discoveries -> {}));
     }
 }

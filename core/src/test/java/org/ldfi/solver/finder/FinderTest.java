@@ -174,9 +174,7 @@ class FinderTest {
     }
 
     private static Evidence addNotes(Evidence evidence, boolean hasUnfiredFault) {
-        String flakiness = hasUnfiredFault && Boolean.TRUE.equals(evidence.passed())
-                ? "a fault" + RunNotes.UNREACHED_SUFFIX
-                : null;
+        String flakiness = hasUnfiredFault && Boolean.TRUE.equals(evidence.passed()) ? "a fault did not fire" : null;
         return new Evidence(
                 evidence.passed(),
                 evidence.reason(),
@@ -185,7 +183,7 @@ class FinderTest {
                 false,
                 evidence.spans(),
                 null,
-                new RunNotes(List.of(), List.of(), flakiness));
+                new RunNotes(List.of(), List.of(), flakiness, flakiness != null, List.of()));
     }
 
     @Test

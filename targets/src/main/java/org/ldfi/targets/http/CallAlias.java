@@ -136,7 +136,11 @@ record CallAlias(String path, String localPath) {
             remarks.add(AliasCheck.createAliasRemark(getCallName(path), getCallName(localPath)));
         }
         return new RunNotes(
-                remarks, mapLocations(notes.otherPoints(), this::restorePath), notes.flakiness(), exchanges);
+                remarks,
+                mapLocations(notes.otherPoints(), this::restorePath),
+                notes.flakiness(),
+                notes.hasUnreachedFault(),
+                exchanges);
     }
 
     /** The other attempts of the call get the alias too, unless it is the common name of racing calls. */

@@ -19,16 +19,13 @@ final class DiscoveryChannel {
     private @Nullable CampaignContext campaign;
     private int readCount;
 
-    /** Whether the caller polls for invalidations and notices, and starts the search again. A worker of a cluster does not. */
-    volatile boolean isPolled;
-
     /** The output of {@code build_id}: empty without that command, and null until it is read. */
     volatile @Nullable String buildId;
 
     /** A worker with another {@code buildId} may be left out of the campaign, so its failures must not count. */
     record Entry(@Nullable String buildId, Discovery discovery) {}
 
-    /** Continues with the log of {@code newCampaign}. A search that starts again in this process has a new one, which gets all that is known. */
+    /** Continues with the log of {@code newCampaign}. It gets all that this process knows. */
     synchronized void joinCampaign(CampaignContext newCampaign) {
         campaign = newCampaign;
         readCount = 0;
@@ -49,12 +46,12 @@ final class DiscoveryChannel {
         }
         campaign.setTargetVersion(Objects.requireNonNullElse(buildId, ""));
         String text = JsonMapper.shared().writeValueAsString(new Entry(buildId, discovery));
-        if (discovery instanceof Discovery.Invalidation invalidation && !isPolled) {
+        if (discovery instanceof Discovery.Invalidation invalidation) {
             campaign.restartSearch(text, invalidation.reason());
         } else if (discovery instanceof Discovery.FailedRun run
                 && run.explanation() == null
                 && !run.experiment().faults().isEmpty()) {
-            campaign.addFailure(text, run.experiment().toExperiment());
+            campaign.addFailure(text, run.experiment().toExperiment(), run.reason());
         } else if (discovery instanceof Discovery.OpenedGap opened && opened.pendingFailure() == null) {
             campaign.openGap(text, opened.gap());
         } else if (discovery instanceof Discovery.ClosedGap closed && closed.gap() != null) {
@@ -73,11 +70,11 @@ final class DiscoveryChannel {
     }
 
     synchronized boolean isOnCluster() {
-        return campaign != null && !isPolled;
+        return campaign != null && !campaign.isEmbedded();
     }
 
     synchronized void requireOneMachine() {
-        if (campaign != null && !isPolled) {
+        if (campaign != null && !campaign.isEmbedded()) {
             campaign.requireOneMachine();
         }
     }

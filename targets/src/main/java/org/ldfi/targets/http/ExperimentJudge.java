@@ -182,7 +182,8 @@ final class ExperimentJudge {
                 && runs.samples().stream().anyMatch(other -> other.phase() == 0 && !other.hasFailed())) {
             remarks.add(Remarks.createRemark("some fault sets fail a later request, but not the first after a start"));
         }
-        RunNotes notes = new RunNotes(remarks, otherPoints, describeFlakiness(experiment, decision));
+        RunNotes notes = new RunNotes(
+                remarks, otherPoints, describeFlakiness(experiment, decision), decision.hasUnreachedFault(), List.of());
         return buildEvidence(experiment, knowledge, baseline, sample.run(), refusedCalls, notes);
     }
 
@@ -236,7 +237,9 @@ final class ExperimentJudge {
             }
             return new Decision(
                     decision.sample(),
-                    fault + RunNotes.UNREACHED_SUFFIX + (decision.isPass() ? "" : "; " + decision.flakiness()));
+                    fault + " did not fire, since no run made its call"
+                            + (decision.isPass() ? "" : "; " + decision.flakiness()),
+                    decision.isPass());
         }
         if (decision.isPass() && bed.file.isStateless()) {
             watchSubsets(trial, baseline);
@@ -450,9 +453,7 @@ final class ExperimentJudge {
 
     private @Nullable String describeFlakiness(Experiment experiment, Decision decision) {
         String reason = bed.failures.getReason(experiment);
-        return decision.flakiness() == null
-                        || reason.isEmpty()
-                        || decision.flakiness().endsWith(RunNotes.UNREACHED_SUFFIX)
+        return decision.flakiness() == null || reason.isEmpty() || decision.hasUnreachedFault()
                 ? decision.flakiness()
                 : decision.flakiness() + " (" + reason + ")";
     }

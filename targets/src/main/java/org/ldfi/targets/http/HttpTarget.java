@@ -1,9 +1,6 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -16,7 +13,6 @@ import org.ldfi.model.InputException;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
-import org.ldfi.targets.ProvisionalAnswers;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.ExclusiveAccess.Action;
 import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
@@ -25,11 +21,7 @@ import org.ldfi.targets.http.ExperimentJudge.AnswerMode;
  * Real services as a target. An answer is final: it is given after the window for its late work. Only a discovery about all runs, such
  * as a call's name, can still invalidate it. Thread-safe.
  */
-final class HttpTarget implements Target, ProvisionalAnswers {
-
-    /** Earlier releases stored passes before their window, and listed some of them in this file. */
-    private static final String JOURNAL_FILE = "unconfirmed.jsonl";
-
+final class HttpTarget implements Target {
     private final TestBed bed;
     private final ExperimentJudge judge;
     private final AddressRouting routing;
@@ -42,8 +34,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
         this.routing = new AddressRouting(bed, judge);
     }
 
-    @Override
-    public void skipLateWork() {
+    void skipLateWork() {
         skipsLateWork = true;
     }
 
@@ -62,8 +53,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
             Evidence evidence = routing.judgeExperiment(experiment, mode);
             bed.recordAnswer();
             Experiment localExperiment = bed.getKnowledge().aliases.resolveExperiment(experiment);
-            return completeEvidence(
-                    evidence, bed.discoveries.isPolled ? List.of() : listNotices(localExperiment::equals));
+            return completeEvidence(evidence, listRemarks(localExperiment::equals));
         });
     }
 
@@ -73,79 +63,35 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                 completeEvidence(routing.performWithoutSwaps(() -> judge.exploreExperiment(experiment)), List.of()));
     }
 
-    @Override
-    public void beginSearch(Path directory, boolean isResumed) {
-        bed.isResumed.set(isResumed);
-        if (!isResumed) {
-            // No answer has been used yet, so earlier discoveries invalidate nothing.
-            pollInvalidation();
-        } else if (Files.exists(directory.resolve(JOURNAL_FILE))) {
-            bed.invalidations.invalidateAnswers(
-                    "an earlier release of ldfi stored passes without awaiting their late work");
-        }
-    }
-
-    @Override
-    public @Nullable String pollInvalidation() {
-        String reason = pollReason();
-        if (reason != null) {
-            bed.clearAnswers();
-        }
-        return reason;
-    }
-
-    private @Nullable String pollReason() {
-        bed.getKnowledge();
-        String reason = bed.invalidations.pollReason();
-        String name = bed.names.pollChangedName();
-        return reason == null && name != null ? TestBed.describeChangedName(name) : reason;
-    }
-
-    @Override
-    public @Nullable String awaitConfirmation() throws TargetException {
+    /** Returns when the answers so far are verified, or invalid. */
+    void verifyAnswers() throws TargetException {
+        int restartCount = bed.getRestartCount();
         while (true) {
             Knowledge knowledge = bed.getKnowledge();
-            String invalidation = pollInvalidation();
-            if (invalidation != null || performAction(() -> bed.interference.verifyAnswers(knowledge))) {
-                return invalidation;
+            if (bed.getRestartCount() != restartCount
+                    || performAction(() -> bed.interference.verifyAnswers(knowledge))) {
+                return;
             }
         }
     }
 
-    @Override
-    public Duration getLateWindow() {
-        return bed.file.timing().lateWindow();
-    }
-
-    @Override
-    public List<String> listNotices() {
-        bed.getKnowledge();
-        return listNotices(experiment -> true);
-    }
-
-    private List<String> listNotices(Predicate<Experiment> isListed) {
-        return Stream.of(
+    private List<RunNotes.Remark> listRemarks(Predicate<Experiment> isListed) {
+        Stream<String> notices = Stream.of(
                         bed.failures.listNotices(isListed).stream(),
                         bed.notices.stream(),
-                        Remarks.listGaps(bed).stream(),
                         Remarks.describeBackgroundCalls(bed).stream())
-                .flatMap(Function.identity())
+                .flatMap(Function.identity());
+        return Stream.concat(notices.map(Remarks::createRemark), Remarks.listGaps(bed).stream())
                 .toList();
     }
 
-    @Override
-    public void abortWork() {
-        bed.pool.refuseLeases();
-    }
-
-    /** Adds the build's id and {@code notices}. The id is read after each answer, which shows a deployment during it. */
-    private Evidence completeEvidence(Evidence evidence, List<String> notices)
+    /** Adds the build's id and {@code addedRemarks}. The id is read after each answer, which shows a deployment during it. */
+    private Evidence completeEvidence(Evidence evidence, List<RunNotes.Remark> addedRemarks)
             throws TargetException, IOException, InterruptedException {
         String buildId = readBuildId();
         RunNotes notes = Objects.requireNonNull(evidence.notes());
-        List<RunNotes.Remark> remarks = Stream.concat(
-                        notes.remarks().stream(), notices.stream().map(Remarks::createRemark))
-                .toList();
+        List<RunNotes.Remark> remarks =
+                Stream.concat(notes.remarks().stream(), addedRemarks.stream()).toList();
         return new Evidence(
                 evidence.passed(),
                 evidence.reason(),
@@ -154,7 +100,7 @@ final class HttpTarget implements Target, ProvisionalAnswers {
                 evidence.attributesTraced(),
                 evidence.spans(),
                 evidence.nondeterminism(),
-                new RunNotes(remarks, notes.otherPoints(), notes.flakiness()).withExchanges(notes.exchanges()));
+                notes.withRemarks(remarks));
     }
 
     private @Nullable String readBuildId() throws TargetException, IOException, InterruptedException {

@@ -13,7 +13,7 @@ import org.ldfi.model.InputException;
 import org.ldfi.model.NearestName;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
-import org.ldfi.targets.ProvisionalAnswers;
+import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.build.BuildWatch;
 
@@ -58,8 +58,7 @@ public final class HttpTargetFactory implements TargetFactory {
     @Override
     public void joinCampaign(CampaignContext campaign) {
         setSampledRequests(campaign.listRequests());
-        bed.discoveries.joinCampaign(campaign);
-        bed.reportSharedState();
+        bed.joinCampaign(campaign);
     }
 
     @Override
@@ -70,9 +69,34 @@ public final class HttpTargetFactory implements TargetFactory {
     }
 
     @Override
-    public Optional<ProvisionalAnswers> deferLateWork() {
-        bed.discoveries.isPolled = true;
-        return Optional.of(target);
+    public void markResumed() {
+        bed.isResumed.set(true);
+    }
+
+    @Override
+    public void skipLateWork() {
+        target.skipLateWork();
+    }
+
+    @Override
+    public boolean needsVerification() {
+        return bed.interference.hasUnverifiedAnswers();
+    }
+
+    @Override
+    public void verifyAnswers() throws TargetException {
+        target.verifyAnswers();
+    }
+
+    /** One window for late work, and another for the runs that it repeats. */
+    @Override
+    public Duration getVerificationTime() {
+        return file.timing().lateWindow().multipliedBy(2);
+    }
+
+    @Override
+    public void abortWork() {
+        bed.pool.refuseLeases();
     }
 
     @Override

@@ -73,6 +73,10 @@ final class InterferenceCheck {
         }
     }
 
+    boolean hasUnverifiedAnswers() {
+        return bed.pool.hasUndeclaredCopies() && !listAnswers().isEmpty();
+    }
+
     /** Repeats the kept answers after all other copies have been stopped. Returns whether {@code knowledge} still holds. */
     boolean verifyAnswers(Knowledge knowledge) throws TargetException, IOException, InterruptedException {
         if (!bed.pool.hasUndeclaredCopies()) {

@@ -79,14 +79,13 @@ final class Remarks {
                 .toList();
     }
 
-    /** Returns a notice for each open gap, unless a campaign has logged them. */
-    static List<String> listGaps(TestBed bed) {
+    /** Returns a remark for each open gap, unless a campaign has logged them. */
+    static List<Remark> listGaps(TestBed bed) {
         return bed.discoveries.hasCampaign()
                 ? List.of()
                 : bed.gaps.listOpenGaps().stream()
-                        .map(gap -> RunNotes.GAP_PREFIX
-                                + gap.message()
-                                + (gap.remedy().isEmpty() ? "" : ". " + gap.remedy()))
+                        .map(gap -> Remark.of(
+                                Remark.Kind.GAP, gap.message() + (gap.remedy().isEmpty() ? "" : ". " + gap.remedy())))
                         .toList();
     }
 

@@ -81,7 +81,11 @@ final class RepeatPolicy {
      * @param sample the run that stands for it
      * @param flakiness set if it is neither a pass nor a failure: why
      */
-    record Decision(Sample sample, @Nullable String flakiness) {
+    record Decision(Sample sample, @Nullable String flakiness, boolean hasUnreachedFault) {
+        Decision(Sample sample, @Nullable String flakiness) {
+            this(sample, flakiness, false);
+        }
+
         boolean isPass() {
             return flakiness == null && !sample.hasFailed();
         }

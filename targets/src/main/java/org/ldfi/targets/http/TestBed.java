@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.CoverageGap;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
@@ -80,6 +81,7 @@ final class TestBed implements AutoCloseable {
 
     private Knowledge knowledge = new Knowledge(0);
     private boolean hasAnswered;
+    private int restartCount;
     private List<CoverageGap> trafficGaps = List.of();
 
     /** Work on one copy of the system. */
@@ -120,15 +122,27 @@ final class TestBed implements AutoCloseable {
         names.traffic.listGaps(List.of()).forEach(gaps::openGap);
     }
 
+    /** Continues with the log of {@code campaign}. A first campaign uses none of the answers so far. */
+    synchronized void joinCampaign(CampaignContext campaign) {
+        if (!discoveries.hasCampaign()) {
+            hasAnswered = false;
+            gaps.closeByTest(opened -> opened.gap().kind().equals(GapKind.INVALID_RESULTS.getLabel()), "a new search");
+        }
+        discoveries.joinCampaign(campaign);
+        reportSharedState();
+    }
+
+    synchronized int getRestartCount() {
+        return restartCount;
+    }
+
     /** Returns the knowledge of the current version, after taking account of the late calls and of other processes' discoveries. */
     synchronized Knowledge getKnowledge() {
         discoveries.pollDiscoveries().forEach(this::adoptDiscovery);
         pollGaps();
         // The other workers must have a rule before the search that it restarts.
         names.listRules().forEach(rule -> discoveries.publishDiscovery(new Discovery.NamingRule(rule)));
-        if (!discoveries.isPolled) {
-            followInvalidations();
-        }
+        followInvalidations();
         int version = names.getVersion() + invalidations.getVersion();
         if (knowledge.version != version) {
             knowledge = new Knowledge(version);
@@ -161,12 +175,11 @@ final class TestBed implements AutoCloseable {
         } else if (discovery instanceof Discovery.SingleCopy && pool.reduceToOneCopy()) {
             explainByInterference();
         } else if (discovery instanceof Discovery.Invalidation invalidation) {
-            // If the caller polls, an earlier process ended before it had discarded its results.
             invalidations.adoptInvalidation(invalidation.reason());
         }
     }
 
-    /** Records that an answer is about to be given. On a cluster, a changed name first makes the search start again. */
+    /** Records that an answer is about to be given. A changed name first makes the search start again. */
     synchronized void recordAnswer() {
         getKnowledge();
         reportSharedState();
@@ -184,7 +197,7 @@ final class TestBed implements AutoCloseable {
                 "a longer watch of the idle system");
     }
 
-    /** No caller polls on a cluster, where the log starts the search again. */
+    /** Makes the campaign start its search again if a name has changed, and follows each restart. */
     private void followInvalidations() {
         names.clearMaskedName();
         String name = names.pollChangedName();
@@ -194,7 +207,7 @@ final class TestBed implements AutoCloseable {
             reason = describeChangedName(name);
             discoveries.publishDiscovery(new Discovery.Invalidation(UUID.randomUUID(), reason));
         }
-        if (reason != null && discoveries.isOnCluster()) {
+        if (reason != null && discoveries.hasCampaign()) {
             clearAnswers();
         } else if (reason != null && hasEarlierAnswers) {
             // Without a campaign, nothing starts again.
@@ -202,12 +215,13 @@ final class TestBed implements AutoCloseable {
         }
     }
 
-    static String describeChangedName(String name) {
+    private static String describeChangedName(String name) {
         return "the name " + name + " proved not to identify one call in every run";
     }
 
     /** Records that a new search begins, which has no answers. */
-    void clearAnswers() {
+    private void clearAnswers() {
+        restartCount++;
         settleTimes.clearPasses();
         failures.clearAnswers();
     }
